@@ -12,7 +12,7 @@ include(cmake/Toolchain.cmake)
 include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 
-tidepool_add_subdirectories(src/* bindings/*)
+tidepool_add_subdirectories(src/*/* bindings/*)
 include(cmake/Install.cmake)
 if(TIDEPOOL_TESTS)
   enable_testing()

@@ -10,33 +10,33 @@ POOL = "cli faults simulation store publish"
 RANK = "client writer sharing fields examples"
 RESULTS = "reader fields dashboard"
 # The folders of tests/ that exercise a path, besides the one that has its module's name.
-# A path that is not listed, such as src/base, touches every test.
+# A path that is not listed, such as src/common/base, touches every test.
 USERS = {
-    "src/admin": "cli dashboard scaling",
-    "src/analysis": "reader faults/test_analysts.py",
-    "src/capi": f"{RANK} {RESULTS}",
-    "src/cli": "reader load scaling writer docs",
-    "src/client": f"{RANK} faults simulation",
-    "src/codec": f"{RESULTS} format load",
-    "src/dashboard": "",
-    "src/disk": "faults",
-    "src/etcd": "cli faults/test_services.py",
-    "src/export": RESULTS,
-    "src/helper": f"{POOL} writer dashboard",
-    "src/hold": POOL,
-    "src/ledger": f"{POOL} writer",
-    "src/load": "faults",
-    "src/local": "cli scaling",
-    "src/place": "faults simulation",
-    "src/publish": f"{POOL} analysis",
-    "src/reader": f"{RESULTS} cli load",
-    "src/relay": "cli faults simulation",
-    "src/scaling": "",
-    "src/sharing": f"{RANK} faults",
-    "src/stage": f"{POOL} client",
-    "src/uplink": f"{RANK} place faults simulation",
-    "src/verify": "load",
-    "src/writer": RANK,
+    "src/operator/admin": "cli dashboard scaling",
+    "src/common/analysis": "reader faults/test_analysts.py",
+    "src/front/capi": f"{RANK} {RESULTS}",
+    "src/front/cli": "reader load scaling writer docs",
+    "src/rank/client": f"{RANK} faults simulation",
+    "src/common/codec": f"{RESULTS} format load",
+    "src/operator/dashboard": "",
+    "src/helper/disk": "faults",
+    "src/helper/etcd": "cli faults/test_services.py",
+    "src/results/export": RESULTS,
+    "src/helper/core": f"{POOL} helper writer dashboard",
+    "src/helper/hold": POOL,
+    "src/helper/ledger": f"{POOL} writer",
+    "src/operator/load": "faults",
+    "src/operator/local": "cli scaling",
+    "src/common/place": "faults simulation",
+    "src/helper/publish": f"{POOL} analysis",
+    "src/results/reader": f"{RESULTS} cli load",
+    "src/helper/relay": "cli faults simulation",
+    "src/operator/scaling": "",
+    "src/rank/sharing": f"{RANK} faults",
+    "src/helper/stage": f"{POOL} client",
+    "src/rank/uplink": f"{RANK} place faults simulation",
+    "src/operator/verify": "load",
+    "src/rank/writer": RANK,
     "bindings": f"{RANK} {RESULTS} install adios2 paraview",
     "include": f"{RANK} reader analysis install",
     "examples": "examples install",
@@ -50,13 +50,13 @@ USERS = {
 
 
 def touched_by(path: PurePosixPath) -> list[str]:
-    top, folder = path.parts[0], "/".join(path.parts[:2])
+    top, folder, module = ("/".join(path.parts[:depth]) for depth in (1, 2, 3))
     if top == "tests":
         if path.match("test_*.py"):
             return [str(path)]
         return ["tests" if folder in ("tests/support", "tests/conftest.py") else folder]
-    if top == "src" and folder in USERS:
-        names = [path.parts[1], "docs/test_source_tree.py", *USERS[folder].split()]
+    if module in USERS and top == "src":
+        names = [path.parts[2], "docs/test_source_tree.py", *USERS[module].split()]
     elif top in USERS:
         names = USERS[top].split()
     else:

@@ -1,4 +1,4 @@
-#include "load/field/field.hpp"
+#include "operator/load/field/field.hpp"
 
 // A cube of the generator's default field, for its first simulation.
 extern "C" void bench_fill(uint64_t step, const uint64_t* start, uint64_t side, float* values) {

@@ -2,7 +2,7 @@
 
 #include <zfp.h>
 
-#include "format/chunks.hpp"
+#include "common/format/chunks.hpp"
 
 namespace tp::bench {
 namespace {

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "codec/cells.hpp"
+#include "common/codec/cells.hpp"
 
 namespace tp::bench {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "codec/codec.hpp"
+#include "common/codec/codec.hpp"
 
 namespace tp::bench {
 

@@ -4,8 +4,8 @@
 #include <ctime>
 #include <deque>
 
-#include "disk/segment_journal.hpp"
-#include "net/event_loop.hpp"
+#include "common/net/event_loop.hpp"
+#include "helper/disk/segment_journal.hpp"
 
 namespace tp {
 namespace {

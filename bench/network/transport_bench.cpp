@@ -5,8 +5,8 @@
 
 #include <thread>
 
-#include "base/digest.hpp"
-#include "net/event_loop.hpp"
+#include "common/base/digest.hpp"
+#include "common/net/event_loop.hpp"
 
 namespace tp {
 namespace {

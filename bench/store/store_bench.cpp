@@ -1,10 +1,10 @@
 // Measures a store: writing packs, the check at start-up, reading blocks, and the tiling check.
 #include <cmath>
 
+#include "common/store/results.hpp"
 #include "format/samples.hpp"
 #include "format/uneven_boxes.hpp"
 #include "store/fixtures.hpp"
-#include "store/results.hpp"
 
 namespace tp {
 namespace {

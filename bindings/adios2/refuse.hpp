@@ -5,7 +5,7 @@
 
 #include <stdexcept>
 
-#include "format/text.hpp"
+#include "common/format/text.hpp"
 
 namespace tp::adios {
 

@@ -4,8 +4,8 @@
 #include <cmath>
 #include <utility>
 
-#include "base/digest.hpp"
-#include "format/declaration.hpp"
+#include "common/base/digest.hpp"
+#include "common/format/declaration.hpp"
 
 namespace tp::adios {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <adios2/cxx/IO.h>
 
-#include "format/attributes.hpp"
+#include "common/format/attributes.hpp"
 #include "types.hpp"
 
 namespace tp::adios {

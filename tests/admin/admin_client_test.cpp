@@ -1,4 +1,4 @@
-#include "admin/admin_client.hpp"
+#include "operator/admin/admin_client.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,8 +1,8 @@
-#include "admin/bearing.hpp"
+#include "operator/admin/bearing.hpp"
 
 #include <gmock/gmock.h>
 
-#include "admin/alerts.hpp"
+#include "operator/admin/alerts.hpp"
 
 namespace tp {
 namespace {

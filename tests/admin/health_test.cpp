@@ -1,10 +1,10 @@
-#include "admin/health.hpp"
+#include "operator/admin/health.hpp"
 
 #include <gmock/gmock.h>
 
-#include "admin/alerts.hpp"
-#include "node/sender_log.hpp"
-#include "node/traffic.hpp"
+#include "helper/node/sender_log.hpp"
+#include "helper/node/traffic.hpp"
+#include "operator/admin/alerts.hpp"
 
 namespace tp {
 namespace {

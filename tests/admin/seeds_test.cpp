@@ -1,4 +1,4 @@
-#include "admin/seeds.hpp"
+#include "operator/admin/seeds.hpp"
 
 #include <gmock/gmock.h>
 

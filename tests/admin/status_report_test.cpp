@@ -1,4 +1,4 @@
-#include "admin/status_report.hpp"
+#include "operator/admin/status_report.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,9 +1,9 @@
-#include "analysis/features/features.hpp"
+#include "common/analysis/features/features.hpp"
 
 #include <gmock/gmock.h>
 
-#include "analysis/features/census.hpp"
 #include "analysis/stored_field.hpp"
+#include "common/analysis/features/census.hpp"
 
 namespace tp::test {
 namespace {

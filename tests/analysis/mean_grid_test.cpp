@@ -1,8 +1,8 @@
-#include "analysis/pictures/mean_grid.hpp"
+#include "common/analysis/pictures/mean_grid.hpp"
 
 #include <gtest/gtest.h>
 
-#include "analysis/packed.hpp"
+#include "common/analysis/packed.hpp"
 
 namespace tp::analysis {
 namespace {

@@ -1,9 +1,9 @@
 // Shares and partial results come from peers.
 #include <gmock/gmock.h>
 
-#include "analysis/packed.hpp"
-#include "analysis/partial.hpp"
 #include "analysis/stored_field.hpp"
+#include "common/analysis/packed.hpp"
+#include "common/analysis/partial.hpp"
 
 namespace tp::test {
 namespace {

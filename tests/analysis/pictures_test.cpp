@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <png.h>
 
-#include "analysis/pictures/colours.hpp"
 #include "analysis/stored_field.hpp"
+#include "common/analysis/pictures/colours.hpp"
 
 namespace tp::test {
 namespace {

@@ -6,9 +6,9 @@
 #include <numeric>
 #include <random>
 
-#include "analysis/analysis.hpp"
-#include "format/chunks.hpp"
-#include "store/open.hpp"
+#include "common/analysis/analysis.hpp"
+#include "common/format/chunks.hpp"
+#include "common/store/open.hpp"
 
 namespace tp::test {
 

@@ -1,4 +1,4 @@
-#include "async/rpc.hpp"
+#include "common/async/rpc.hpp"
 
 #include "net/linked.hpp"
 

@@ -1,6 +1,6 @@
-#include "async/task.hpp"
+#include "common/async/task.hpp"
 
-#include "async/inbox.hpp"
+#include "common/async/inbox.hpp"
 #include "net/real_loop.hpp"
 
 namespace tp {

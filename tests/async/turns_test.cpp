@@ -1,8 +1,8 @@
-#include "async/turns.hpp"
+#include "common/async/turns.hpp"
 
 #include <gmock/gmock.h>
 
-#include "net/event_loop.hpp"
+#include "common/net/event_loop.hpp"
 
 namespace tp {
 namespace {

@@ -2,9 +2,9 @@
 // Arguments: the pool file, and "undecodable", "damaged" or "changed".
 #include <numeric>
 
-#include "async/task.hpp"
-#include "protocol/tuning.hpp"
-#include "sharing/rank_links.hpp"
+#include "common/async/task.hpp"
+#include "common/protocol/tuning.hpp"
+#include "rank/sharing/rank_links.hpp"
 
 namespace tp {
 namespace {

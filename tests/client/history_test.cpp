@@ -1,4 +1,4 @@
-#include "client/history.hpp"
+#include "rank/client/history.hpp"
 
 #include <gmock/gmock.h>
 

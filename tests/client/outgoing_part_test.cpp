@@ -1,4 +1,4 @@
-#include "client/outgoing_part.hpp"
+#include "rank/client/outgoing_part.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "client/seat_order.hpp"
+#include "rank/client/seat_order.hpp"
 
-#include "client/outgoing_part.hpp"
+#include "common/format/part_builder.hpp"
 #include "format/expect.hpp"
-#include "format/part_builder.hpp"
+#include "rank/client/outgoing_part.hpp"
 
 namespace tp {
 namespace {

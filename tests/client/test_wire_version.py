@@ -15,7 +15,7 @@ from support.dashboard import running_dashboard
 from support.processes import wait_until
 
 FIELDS = {"u": tidepool.Field((1,), "float32", 1, lossless=True)}
-VERSION = int(re.findall(r"kWireVersion = (\d+)", (ROOT / "src/env/wire_version.hpp").read_text())[0])
+VERSION = int(re.findall(r"kWireVersion = (\d+)", (ROOT / "src/common/env/wire_version.hpp").read_text())[0])
 
 
 @contextlib.contextmanager

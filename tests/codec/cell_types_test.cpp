@@ -4,8 +4,8 @@
 
 #include <cstring>
 
-#include "codec/levels.hpp"
 #include "codec/samples.hpp"
+#include "common/codec/levels.hpp"
 
 namespace tp {
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "codec/floats.hpp"
+#include "common/codec/floats.hpp"
 
 namespace tp::codec {
 namespace {

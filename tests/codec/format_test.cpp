@@ -4,8 +4,8 @@
 
 #include <fstream>
 
-#include "base/digest.hpp"
 #include "codec/samples.hpp"
+#include "common/base/digest.hpp"
 
 namespace tp {
 namespace {

@@ -8,8 +8,8 @@
 #include <cmath>
 #include <random>
 
-#include "codec/codec.hpp"
-#include "codec/floats.hpp"
+#include "common/codec/codec.hpp"
+#include "common/codec/floats.hpp"
 
 namespace tp::test {
 

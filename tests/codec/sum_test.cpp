@@ -2,8 +2,8 @@
 
 #include <random>
 
-#include "codec/codec.hpp"
-#include "codec/log_histogram.hpp"
+#include "common/codec/codec.hpp"
+#include "common/codec/log_histogram.hpp"
 
 namespace tp {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "dashboard/views.hpp"
-#include "node/traffic.hpp"
+#include "helper/node/traffic.hpp"
+#include "operator/dashboard/views.hpp"
 #include "scaling/surveys.hpp"
 
 namespace tp::dashboard {

@@ -1,4 +1,4 @@
-#include "disk/segment_journal.hpp"
+#include "helper/disk/segment_journal.hpp"
 
 #include <fcntl.h>
 
@@ -6,7 +6,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "disk/catalog.hpp"
+#include "helper/disk/catalog.hpp"
 #include "net/real_loop.hpp"
 
 namespace {

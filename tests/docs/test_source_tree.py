@@ -6,18 +6,18 @@ from support.build import ROOT
 
 SOURCES = ROOT / "src"
 TABLE = (ROOT / "docs/architecture.md").read_text().partition("| Folder in `src/` |")[2].partition("\n\n")[0]
-MODULES = [name for row in TABLE.splitlines()[1:] for name in re.findall(r"`(\w+)`", row.split("|")[1])]
+MODULES = [name for row in TABLE.splitlines()[1:] for name in re.findall(r"`(\w+/\w+)`", row.split("|")[1])]
 
 
 def test_the_table_lists_every_module_once():
-    assert sorted(MODULES) == sorted(folder.name for folder in SOURCES.iterdir() if folder.is_dir())
+    assert sorted(MODULES) == sorted(str(folder.relative_to(SOURCES)) for folder in SOURCES.glob("*/*"))
 
 
 def test_a_module_includes_only_those_after_it():
     upward = [f"{file.relative_to(ROOT)} includes {used}"
               for place, module in enumerate(MODULES)
               for file in (SOURCES / module).rglob("*.[ch]pp")
-              for used in re.findall(r'^#include "(\w+)/', file.read_text(), re.MULTILINE)
+              for used in re.findall(r'^#include "(\w+/\w+)/', file.read_text(), re.MULTILINE)
               if used in MODULES[:place]]
     assert not upward
 
@@ -28,7 +28,7 @@ def test_no_two_messages_have_one_type():
 
 
 def test_the_protocol_page_lists_the_few_tuning_constants():
-    tuning = (SOURCES / "protocol/tuning.hpp").read_text()
+    tuning = (SOURCES / "common/protocol/tuning.hpp").read_text()
     defined = re.findall(r"^constexpr \w+ (k\w+) =", tuning, re.MULTILINE)
     listed = re.findall(r"^\| `(k\w+)` \|", (ROOT / "docs/protocol.md").read_text(), re.MULTILINE)
     assert sorted(listed) == sorted(defined)

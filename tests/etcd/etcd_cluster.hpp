@@ -10,8 +10,8 @@
 #include <list>
 #include <nlohmann/json.hpp>
 
-#include "etcd/etcd_kv.hpp"
-#include "etcd/http.hpp"
+#include "helper/etcd/etcd_kv.hpp"
+#include "helper/etcd/http.hpp"
 #include "net/plain_socket.hpp"
 #include "net/real_loop.hpp"
 

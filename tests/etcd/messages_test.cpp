@@ -1,4 +1,4 @@
-#include "etcd/messages.hpp"
+#include "helper/etcd/messages.hpp"
 
 #include <gmock/gmock.h>
 

@@ -8,7 +8,7 @@ import pytest
 from faults.rig.shim import Call
 from support.processes import wait_until
 
-INSTALL, NOMINATE, DECIDED = "<36>", "<40>", "<38>"  # As in src/ledger/messages.hpp.
+INSTALL, NOMINATE, DECIDED = "<36>", "<40>", "<38>"  # As in src/helper/ledger/messages.hpp.
 BLOWS = pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
 
 

@@ -1,7 +1,7 @@
 #include <cmath>
 
+#include "common/format/layout.hpp"
 #include "format/expect.hpp"
-#include "format/layout.hpp"
 #include "format/samples.hpp"
 
 namespace tp {

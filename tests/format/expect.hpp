@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/result.hpp"
+#include "common/base/result.hpp"
 
 namespace tp {
 

@@ -1,8 +1,8 @@
 // Integer, vector and static fields, axes and attributes.
 #include <cmath>
 
-#include "format/axes.hpp"
-#include "format/envelope.hpp"
+#include "common/format/axes.hpp"
+#include "common/format/envelope.hpp"
 #include "format/expect.hpp"
 #include "format/samples.hpp"
 

@@ -1,5 +1,5 @@
 // Envelopes, records, packs and manifests.
-#include "format/envelope.hpp"
+#include "common/format/envelope.hpp"
 #include "format/expect.hpp"
 #include "format/samples.hpp"
 

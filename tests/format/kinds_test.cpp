@@ -3,10 +3,10 @@
 #include <filesystem>
 #include <fstream>
 
-#include "format/axes.hpp"
-#include "format/envelope.hpp"
+#include "common/format/axes.hpp"
+#include "common/format/envelope.hpp"
+#include "common/format/narrowing.hpp"
 #include "format/expect.hpp"
-#include "format/narrowing.hpp"
 #include "format/samples.hpp"
 
 namespace tp {

@@ -4,7 +4,7 @@
 #include <deque>
 #include <numeric>
 
-#include "format/part_builder.hpp"
+#include "common/format/part_builder.hpp"
 
 namespace tp {
 

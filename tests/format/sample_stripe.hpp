@@ -1,7 +1,7 @@
 // The records of the stripes in stored/, and others like them.
 #pragma once
 
-#include "format/stripe.hpp"
+#include "common/format/stripe.hpp"
 
 namespace tp {
 

@@ -1,8 +1,8 @@
 // Valid declarations and records, for tests, fuzzers and benchmarks.
 #pragma once
 
-#include "format/chunks.hpp"
-#include "format/manifest.hpp"
+#include "common/format/chunks.hpp"
+#include "common/format/manifest.hpp"
 
 namespace tp {
 

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "format/manifest.hpp"
+#include "common/format/manifest.hpp"
 
 namespace tp {
 

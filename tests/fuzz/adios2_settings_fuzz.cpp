@@ -2,7 +2,7 @@
 #include <cmath>
 
 #include "adios2/settings.hpp"
-#include "base/result.hpp"
+#include "common/base/result.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   constexpr std::array kKeys{"AbsError", "Finish", "AppendAfterSteps", "OpenTimeoutSecs", "Codec", "Run"};

@@ -1,7 +1,7 @@
 // What a user's client can have a helper take in. The input is a length in one byte, an offer of that length,
 // and the piece. A fuzzer cannot guess checksums, so the input is also tried as the body of a sound record.
 #include "format/samples.hpp"
-#include "stage/arrival.hpp"
+#include "helper/stage/arrival.hpp"
 
 namespace tp {
 namespace {

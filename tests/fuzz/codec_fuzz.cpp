@@ -2,7 +2,7 @@
 // values, and that encoding is decoded whole and then damaged, which gets past the header's checks.
 #include <cstring>
 
-#include "codec/frame.hpp"
+#include "common/codec/frame.hpp"
 
 namespace {
 

@@ -1,5 +1,5 @@
 // The input is a declaration, as a rank sends it.
-#include "format/layout.hpp"
+#include "common/format/layout.hpp"
 #include "format/samples.hpp"
 
 namespace tp {

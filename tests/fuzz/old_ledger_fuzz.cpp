@@ -1,6 +1,6 @@
 // The input is what an earlier release has left of a ledger: the entries of each helper's journal, the entry
 // in etcd, the newest snapshot, records of members, the snapshot's generation, and its claims as bits.
-#include "migrate/traces.hpp"
+#include "operator/migrate/traces.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tp;

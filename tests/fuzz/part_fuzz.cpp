@@ -1,6 +1,6 @@
 // The input is a part's raw size, and its chunks, of which the first is its table.
-#include "format/pack.hpp"
-#include "format/part.hpp"
+#include "common/format/pack.hpp"
+#include "common/format/part.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tp;

@@ -1,5 +1,5 @@
 // The input is the length of a record's head in one byte, the head, and the body.
-#include "format/pack.hpp"
+#include "common/format/pack.hpp"
 #include "fuzz/sealed.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

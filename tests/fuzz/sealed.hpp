@@ -1,6 +1,6 @@
 #pragma once
 
-#include "format/envelope.hpp"
+#include "common/format/envelope.hpp"
 
 namespace tp {
 

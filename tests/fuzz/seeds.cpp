@@ -2,16 +2,16 @@
 #include <filesystem>
 #include <fstream>
 
-#include "format/envelope.hpp"
-#include "format/ledger_snapshot.hpp"
+#include "common/format/envelope.hpp"
+#include "common/format/ledger_snapshot.hpp"
+#include "common/format/step_index.hpp"
+#include "common/protocol/send.hpp"
+#include "common/store/lasting_attributes.hpp"
+#include "common/store/upkeep_files.hpp"
 #include "format/sample_part.hpp"
 #include "format/samples.hpp"
-#include "format/step_index.hpp"
-#include "migrate/old_formats.hpp"
-#include "protocol/send.hpp"
+#include "operator/migrate/old_formats.hpp"
 #include "publish/whole_samples.hpp"
-#include "store/lasting_attributes.hpp"
-#include "store/upkeep_files.hpp"
 
 int main(int count, char** arguments) {
   using namespace tp;

@@ -1,5 +1,5 @@
 // The input is a size as typed.
-#include "usage/size.hpp"
+#include "common/usage/size.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tp;

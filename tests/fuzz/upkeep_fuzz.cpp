@@ -1,6 +1,6 @@
 // The input is a run's note for upkeep.
+#include "common/store/upkeep_files.hpp"
 #include "fuzz/sealed.hpp"
-#include "store/upkeep_files.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tp;

@@ -1,9 +1,9 @@
 // The first byte picks one stored form of a tiny whole step, and the rest takes its place: the pack's sum,
 // the manifest, a file of attributes, or one of the three envelopes of the index's first section.
-#include "format/step_index.hpp"
+#include "common/format/step_index.hpp"
+#include "common/store/lasting_attributes.hpp"
 #include "fuzz/sealed.hpp"
 #include "publish/whole_samples.hpp"
-#include "store/lasting_attributes.hpp"
 
 namespace tp {
 namespace {

@@ -1,8 +1,8 @@
 // What a peer can send: handshakes from both sides, and frames. The first byte says how the rest is cut up.
 #include <algorithm>
 
-#include "net/framing.hpp"
-#include "net/handshake.hpp"
+#include "common/net/framing.hpp"
+#include "common/net/handshake.hpp"
 
 namespace tp::net {
 namespace {

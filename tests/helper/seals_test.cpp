@@ -1,4 +1,4 @@
-#include "protocol/seals.hpp"
+#include "common/protocol/seals.hpp"
 
 #include <gmock/gmock.h>
 

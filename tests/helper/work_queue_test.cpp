@@ -1,10 +1,10 @@
-#include "helper/work_queue.hpp"
+#include "helper/core/work_queue.hpp"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
-#include "net/event_loop.hpp"
+#include "common/net/event_loop.hpp"
 
 namespace tp {
 namespace {

@@ -1,4 +1,4 @@
-#include "hold/pack_rules.hpp"
+#include "helper/hold/pack_rules.hpp"
 
 #include <gmock/gmock.h>
 

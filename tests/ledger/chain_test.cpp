@@ -1,12 +1,12 @@
-#include "ledger/chain.hpp"
+#include "helper/ledger/chain.hpp"
 
 #include <gtest/gtest.h>
 
+#include "common/store/claims.hpp"
 #include "fake/files.hpp"
 #include "format/samples.hpp"
-#include "ledger/judging.hpp"
-#include "ledger/left_runs.hpp"
-#include "store/claims.hpp"
+#include "helper/ledger/judging.hpp"
+#include "helper/ledger/left_runs.hpp"
 
 namespace tp {
 namespace {

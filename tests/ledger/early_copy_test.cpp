@@ -1,8 +1,8 @@
-#include "ledger/early_copy.hpp"
+#include "helper/ledger/early_copy.hpp"
 
 #include <gtest/gtest.h>
 
-#include "ledger/acceptor.hpp"
+#include "helper/ledger/acceptor.hpp"
 
 namespace tp {
 namespace {

@@ -1,8 +1,8 @@
 // What members do with a proposed end that its helper has left half done.
 #include <gtest/gtest.h>
 
-#include "ledger/ending.hpp"
-#include "ledger/proposer.hpp"
+#include "helper/ledger/ending.hpp"
+#include "helper/ledger/proposer.hpp"
 #include "publish/fake_node.hpp"
 
 namespace tp {

@@ -3,8 +3,8 @@
 
 #include <random>
 
-#include "ledger/acceptor.hpp"
-#include "ledger/rules.hpp"
+#include "helper/ledger/acceptor.hpp"
+#include "helper/ledger/rules.hpp"
 
 namespace tp {
 namespace {

@@ -1,8 +1,8 @@
-#include "ledger/judging.hpp"
+#include "helper/ledger/judging.hpp"
 
 #include <gtest/gtest.h>
 
-#include "ledger/judges.hpp"
+#include "helper/ledger/judges.hpp"
 
 namespace tp {
 namespace {

@@ -1,4 +1,4 @@
-#include "ledger/life.hpp"
+#include "helper/ledger/life.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
-#include "ledger/members.hpp"
+#include "helper/ledger/members.hpp"
 
 #include <gtest/gtest.h>
 
+#include "common/format/envelope.hpp"
 #include "fake/etcd.hpp"
 #include "fake/network.hpp"
 #include "fake/store_workers.hpp"
-#include "format/envelope.hpp"
 
 namespace tp {
 namespace {

@@ -1,4 +1,4 @@
-#include "ledger/roster_log.hpp"
+#include "helper/ledger/roster_log.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "ledger/rules.hpp"
+#include "helper/ledger/rules.hpp"
 
 #include <gtest/gtest.h>
 
-#include "ledger/acceptor.hpp"
+#include "helper/ledger/acceptor.hpp"
 
 namespace tp {
 namespace {

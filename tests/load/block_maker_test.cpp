@@ -1,4 +1,4 @@
-#include "load/block_maker.hpp"
+#include "operator/load/block_maker.hpp"
 
 #include <sys/resource.h>
 

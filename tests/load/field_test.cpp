@@ -1,8 +1,8 @@
-#include "load/field/field.hpp"
+#include "operator/load/field/field.hpp"
 
 #include <gtest/gtest.h>
 
-#include "format/chunks.hpp"
+#include "common/format/chunks.hpp"
 
 namespace tp::load {
 namespace {

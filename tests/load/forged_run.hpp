@@ -4,13 +4,13 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include "format/chunks.hpp"
-#include "format/envelope.hpp"
-#include "format/layout.hpp"
-#include "format/manifest.hpp"
-#include "load/watcher.hpp"
-#include "store/open.hpp"
-#include "verify/verify.hpp"
+#include "common/format/chunks.hpp"
+#include "common/format/envelope.hpp"
+#include "common/format/layout.hpp"
+#include "common/format/manifest.hpp"
+#include "common/store/open.hpp"
+#include "operator/load/watcher.hpp"
+#include "operator/verify/verify.hpp"
 
 namespace tp::verify {
 

@@ -3,8 +3,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "load/figures.hpp"
 #include "load/forged_run.hpp"
+#include "operator/load/figures.hpp"
 
 namespace tp::load {
 namespace {

@@ -1,4 +1,4 @@
-#include "load/step_plan.hpp"
+#include "operator/load/step_plan.hpp"
 
 #include <gtest/gtest.h>
 

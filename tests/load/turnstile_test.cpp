@@ -1,6 +1,6 @@
-#include "load/turnstile.hpp"
+#include "operator/load/turnstile.hpp"
 
-#include "async/task.hpp"
+#include "common/async/task.hpp"
 #include "net/real_loop.hpp"
 
 namespace tp::load {

@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "hold/pack_rules.hpp"
+#include "helper/hold/pack_rules.hpp"
 #include "load/forged_run.hpp"
-#include "verify/exact.hpp"
+#include "operator/verify/exact.hpp"
 
 namespace tp::verify {
 namespace {

@@ -1,12 +1,12 @@
 // Whole steps that are published without a pool, so that a test can doctor them.
 #include <gmock/gmock.h>
 
+#include "common/store/packed_parts.hpp"
+#include "common/store/results.hpp"
+#include "common/store/step_numbers.hpp"
+#include "helper/publish/draft.hpp"
 #include "load/forged_run.hpp"
-#include "load/step_parts.hpp"
-#include "publish/draft.hpp"
-#include "store/packed_parts.hpp"
-#include "store/results.hpp"
-#include "store/step_numbers.hpp"
+#include "operator/load/step_parts.hpp"
 
 namespace tp::verify {
 namespace {

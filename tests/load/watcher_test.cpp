@@ -1,4 +1,4 @@
-#include "load/watcher.hpp"
+#include "operator/load/watcher.hpp"
 
 #include "load/forged_run.hpp"
 

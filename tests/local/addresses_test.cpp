@@ -1,4 +1,4 @@
-#include "daemon/addresses.hpp"
+#include "helper/daemon/addresses.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

@@ -1,4 +1,4 @@
-#include "local/ports.hpp"
+#include "operator/local/ports.hpp"
 
 #include <gtest/gtest.h>
 #include <netinet/in.h>

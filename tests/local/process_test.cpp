@@ -1,12 +1,12 @@
-#include "local/process.hpp"
+#include "operator/local/process.hpp"
 
 #include <unistd.h>
 
 #include <csignal>
 
-#include "local/launcher.hpp"
-#include "local/waiting.hpp"
 #include "net/real_loop.hpp"
+#include "operator/local/launcher.hpp"
+#include "operator/local/waiting.hpp"
 
 namespace tp::local {
 namespace {

@@ -1,4 +1,4 @@
-#include "local/resize_plan.hpp"
+#include "operator/local/resize_plan.hpp"
 
 #include <gmock/gmock.h>
 

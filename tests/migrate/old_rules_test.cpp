@@ -1,4 +1,4 @@
-#include "migrate/old_rules.hpp"
+#include "operator/migrate/old_rules.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "migrate/traces.hpp"
+#include "operator/migrate/traces.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,5 +1,5 @@
 /* A run's chain of epochs, and one block's register in them: rival drivers and proposers, parking, drains, restarts
- * with old or empty disks, and copies that are dropped and come back. Follows src/ledger.
+ * with old or empty disks, and copies that are dropped and come back. Follows src/helper/ledger.
  * A request and its answer are one step, which may come at any time or never. So may a write to the store, which is
  * how the store is down. etcd is only a hint, so whoever acts may start from any epoch that was ever decided: that
  * covers an etcd that is down, emptied or restored to any backup. */

@@ -1,5 +1,5 @@
 /* One stripe, from its pieces to the manifest: parity, notices, rebuilding, drains, restarts and lost disks. Follows
- * src/hold. No write to the store has to happen before anything else, which covers a store that is down. */
+ * src/helper/hold. No write to the store has to happen before anything else, which covers a store that is down. */
 #include "promises.pml"
 
 #define PARITY_BEFORE_SAVING 1

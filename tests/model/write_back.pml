@@ -1,5 +1,5 @@
 /* One step's records, from staging to the manifest: copies, packs, Stored notices, drains, racing assemblers, late
- * pack writers, tidying and deletion. Follows src/hold and src/publish. The ledger is taken as right. */
+ * pack writers, tidying and deletion. Follows src/helper/hold and src/helper/publish. The ledger is taken as right. */
 #include "promises.pml"
 
 #define TWO_COPIES 1

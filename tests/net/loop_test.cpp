@@ -4,7 +4,7 @@
 #include <future>
 #include <thread>
 
-#include "net/reactor.hpp"
+#include "common/net/reactor.hpp"
 #include "net/real_loop.hpp"
 
 namespace tp {

@@ -1,6 +1,6 @@
 #include <thread>
 
-#include "net/link.hpp"
+#include "common/net/link.hpp"
 #include "net/linked.hpp"
 
 namespace tp {

@@ -7,7 +7,7 @@
 
 #include <string>
 
-#include "base/result.hpp"
+#include "common/base/result.hpp"
 
 namespace tp {
 

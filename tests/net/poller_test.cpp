@@ -1,4 +1,4 @@
-#include "net/poller.hpp"
+#include "common/net/poller.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>

@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <random>
 
-#include "net/event_loop.hpp"
+#include "common/net/event_loop.hpp"
 
 namespace tp {
 

@@ -1,4 +1,4 @@
-#include "net/timer_queue.hpp"
+#include "common/net/timer_queue.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
-#include "net/framing.hpp"
-#include "net/handshake.hpp"
+#include "common/net/framing.hpp"
+#include "common/net/handshake.hpp"
 #include "net/real_loop.hpp"
 
 namespace tp::net {

@@ -1,4 +1,4 @@
-#include "place/flight.hpp"
+#include "common/place/flight.hpp"
 
 #include <gtest/gtest.h>
 

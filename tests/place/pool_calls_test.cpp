@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "rank/uplink/batches.hpp"
 #include "support/manual_loop.hpp"
-#include "uplink/batches.hpp"
 
 namespace tp {
 namespace {

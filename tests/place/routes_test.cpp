@@ -1,4 +1,4 @@
-#include "place/routes.hpp"
+#include "common/place/routes.hpp"
 
 #include <gtest/gtest.h>
 

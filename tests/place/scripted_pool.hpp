@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "place/placer.hpp"
+#include "common/place/placer.hpp"
 #include "support/manual_loop.hpp"
 
 namespace tp::test {

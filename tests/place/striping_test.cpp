@@ -1,6 +1,6 @@
-#include "format/record.hpp"
+#include "common/format/record.hpp"
 #include "place/scripted_pool.hpp"
-#include "uplink/waitlist.hpp"
+#include "rank/uplink/waitlist.hpp"
 
 namespace tp {
 namespace {

@@ -1,4 +1,4 @@
-#include "uplink/waitlist.hpp"
+#include "rank/uplink/waitlist.hpp"
 
 #include "place/scripted_pool.hpp"
 

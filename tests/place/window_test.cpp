@@ -1,4 +1,4 @@
-#include "protocol/window.hpp"
+#include "common/protocol/window.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "pool/pool_file.hpp"
+#include "common/pool/pool_file.hpp"
 
 #include <fstream>
 

@@ -1,4 +1,4 @@
-#include "publish/collector.hpp"
+#include "helper/publish/collector.hpp"
 
 #include <gmock/gmock.h>
 

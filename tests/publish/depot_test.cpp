@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "ledger/chain.hpp"
+#include "helper/ledger/chain.hpp"
 #include "publish/holder.hpp"
 #include "publish/many_components.hpp"
 #include "reader/run_writer.hpp"

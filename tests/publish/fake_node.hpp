@@ -4,7 +4,7 @@
 #include "fake/etcd.hpp"
 #include "fake/network.hpp"
 #include "fake/store_workers.hpp"
-#include "node/node.hpp"
+#include "helper/node/node.hpp"
 #include "publish/unobserved.hpp"
 
 namespace tp::testing {

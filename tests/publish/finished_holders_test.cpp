@@ -1,4 +1,4 @@
-#include "publish/finished_holders.hpp"
+#include "helper/publish/finished_holders.hpp"
 
 #include <gmock/gmock.h>
 

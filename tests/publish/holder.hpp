@@ -1,8 +1,8 @@
 // The parts of a helper that keep records, on the simulation's clock, network and store.
 #pragma once
 
+#include "helper/stage/intake.hpp"
 #include "publish/fake_node.hpp"
-#include "stage/intake.hpp"
 
 namespace tp::testing {
 

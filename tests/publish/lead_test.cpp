@@ -1,4 +1,4 @@
-#include "publish/lead.hpp"
+#include "helper/publish/lead.hpp"
 
 #include <gtest/gtest.h>
 

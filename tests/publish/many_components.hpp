@@ -3,8 +3,8 @@
 
 #include <numeric>
 
-#include "format/chunks.hpp"
-#include "format/record.hpp"
+#include "common/format/chunks.hpp"
+#include "common/format/record.hpp"
 
 namespace tp::testing {
 

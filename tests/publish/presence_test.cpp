@@ -1,5 +1,5 @@
 // What a commit learns of a block's holders.
-#include "hold/vouching.hpp"
+#include "helper/hold/vouching.hpp"
 #include "publish/holder_pool.hpp"
 
 namespace tp::testing {

@@ -1,11 +1,11 @@
-#include "publish/shares.hpp"
+#include "helper/publish/shares.hpp"
 
 #include <gtest/gtest.h>
 
 #include <numeric>
 #include <random>
 
-#include "format/layout.hpp"
+#include "common/format/layout.hpp"
 
 namespace tp {
 namespace {

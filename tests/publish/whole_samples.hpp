@@ -3,8 +3,8 @@
 
 #include <random>
 
-#include "format/part_builder.hpp"
-#include "publish/draft.hpp"
+#include "common/format/part_builder.hpp"
+#include "helper/publish/draft.hpp"
 
 namespace tp::whole_samples {
 

@@ -1,10 +1,10 @@
 // A whole step's way from its parts, through packs and the index, to a reader.
 #include <tidepool/results.hpp>
 
-#include "format/layout.hpp"
+#include "common/format/layout.hpp"
+#include "common/store/packed_parts.hpp"
+#include "common/store/step_numbers.hpp"
 #include "reader/fixture.hpp"
-#include "store/packed_parts.hpp"
-#include "store/step_numbers.hpp"
 #include "whole_samples.hpp"
 
 namespace tp::whole_samples {

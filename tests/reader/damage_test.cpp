@@ -1,7 +1,7 @@
 // What readers and helpers make of a store in which one file is lost or emptied.
 #include "fixture.hpp"
-#include "node/tidy.hpp"
-#include "reader/removal.hpp"
+#include "helper/node/tidy.hpp"
+#include "results/reader/removal.hpp"
 
 namespace tp::testing {
 namespace {

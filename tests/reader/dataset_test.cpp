@@ -1,7 +1,7 @@
-#include "reader/dataset.hpp"
+#include "results/reader/dataset.hpp"
 
 #include "fixture.hpp"
-#include "reader/series.hpp"
+#include "results/reader/series.hpp"
 
 namespace tp::testing {
 namespace {

@@ -6,8 +6,8 @@
 #include <filesystem>
 #include <set>
 
+#include "common/store/open.hpp"
 #include "run_writer.hpp"
-#include "store/open.hpp"
 
 namespace tp::testing {
 

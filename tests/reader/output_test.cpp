@@ -1,4 +1,4 @@
-#include "export/output.hpp"
+#include "results/export/output.hpp"
 
 #include "fixture.hpp"
 

@@ -1,4 +1,4 @@
-#include "reader/quantiles.hpp"
+#include "results/reader/quantiles.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <random>
 
 #include "fixture.hpp"
-#include "reader/removal.hpp"
+#include "results/reader/removal.hpp"
 
 namespace tp::testing {
 namespace {

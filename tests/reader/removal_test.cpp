@@ -1,7 +1,7 @@
-#include "reader/removal.hpp"
+#include "results/reader/removal.hpp"
 
+#include "common/store/claims.hpp"
 #include "fixture.hpp"
-#include "store/claims.hpp"
 
 namespace tp::testing {
 namespace {

@@ -3,10 +3,10 @@
 
 #include <functional>
 
-#include "format/chunks.hpp"
-#include "format/envelope.hpp"
-#include "format/layout.hpp"
-#include "reader/reader.hpp"
+#include "common/format/chunks.hpp"
+#include "common/format/envelope.hpp"
+#include "common/format/layout.hpp"
+#include "results/reader/reader.hpp"
 
 namespace tp::testing {
 

@@ -1,10 +1,10 @@
-#include "export/salvage.hpp"
+#include "results/export/salvage.hpp"
 
 #include <fstream>
 
+#include "common/format/stripe.hpp"
 #include "fixture.hpp"
-#include "format/stripe.hpp"
-#include "reader/describe.hpp"
+#include "results/reader/describe.hpp"
 
 namespace tp::testing {
 namespace {

@@ -1,6 +1,6 @@
 // sample_store FOLDER writes the simulations that sample.py describes.
+#include "common/store/open.hpp"
 #include "run_writer.hpp"
-#include "store/open.hpp"
 
 namespace tp::testing {
 namespace {

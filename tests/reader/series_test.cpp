@@ -2,7 +2,7 @@
 #include <tidepool/results.hpp>
 
 #include "fixture.hpp"
-#include "reader/removal.hpp"
+#include "results/reader/removal.hpp"
 
 namespace tp::testing {
 namespace {

@@ -6,7 +6,7 @@
 #include "fake/etcd.hpp"
 #include "fake/network.hpp"
 #include "fake/store_workers.hpp"
-#include "relay/feed.hpp"
+#include "helper/relay/feed.hpp"
 
 namespace tp::testing {
 

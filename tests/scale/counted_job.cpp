@@ -1,9 +1,9 @@
 #include "counted_job.hpp"
 
-#include "format/layout.hpp"
-#include "protocol/check.hpp"
-#include "protocol/find_run.hpp"
-#include "uplink/uplink.hpp"
+#include "common/format/layout.hpp"
+#include "common/protocol/check.hpp"
+#include "common/protocol/find_run.hpp"
+#include "rank/uplink/uplink.hpp"
 
 namespace tp::testing {
 namespace {

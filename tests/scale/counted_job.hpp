@@ -1,9 +1,9 @@
 // A job's real sessions and shared uplinks. They ask a CountedPool what the writing library would.
 #pragma once
 
-#include "async/task.hpp"
-#include "client/session.hpp"
+#include "common/async/task.hpp"
 #include "counted_pool.hpp"
+#include "rank/client/session.hpp"
 
 namespace tp::testing {
 

@@ -4,7 +4,7 @@
 #include "fake/etcd.hpp"
 #include "fake/files.hpp"
 #include "fake/network.hpp"
-#include "helper/helper.hpp"
+#include "helper/core/helper.hpp"
 
 namespace tp::testing {
 

@@ -2,10 +2,10 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "common/protocol/check.hpp"
 #include "counted_job.hpp"
-#include "hold/messages.hpp"
-#include "protocol/check.hpp"
-#include "relay/messages.hpp"
+#include "helper/hold/messages.hpp"
+#include "helper/relay/messages.hpp"
 
 namespace tp::testing {
 namespace {

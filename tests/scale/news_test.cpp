@@ -1,10 +1,10 @@
 // Only a few helpers keep news, and one reads the store for a run's writers. Any helper still answers.
 #include <gtest/gtest.h>
 
+#include "common/format/layout.hpp"
+#include "common/protocol/check.hpp"
+#include "common/protocol/find_run.hpp"
 #include "counted_job.hpp"
-#include "format/layout.hpp"
-#include "protocol/check.hpp"
-#include "protocol/find_run.hpp"
 
 namespace tp::testing {
 namespace {

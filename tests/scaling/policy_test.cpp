@@ -1,4 +1,4 @@
-#include "scaling/policy.hpp"
+#include "operator/scaling/policy.hpp"
 
 #include <gmock/gmock.h>
 

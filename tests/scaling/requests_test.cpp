@@ -1,4 +1,4 @@
-#include "scaling/requests.hpp"
+#include "operator/scaling/requests.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "scaling/follower.hpp"
-#include "scaling/hook.hpp"
+#include "operator/scaling/follower.hpp"
+#include "operator/scaling/hook.hpp"
 #include "scaling/surveys.hpp"
 
 namespace tp::scaling {

@@ -1,7 +1,7 @@
 // Made-up surveys.
 #pragma once
 
-#include "scaling/survey.hpp"
+#include "operator/scaling/survey.hpp"
 
 namespace tp::scaling {
 

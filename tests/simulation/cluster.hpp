@@ -5,7 +5,7 @@
 #include "fake/etcd.hpp"
 #include "fake/network.hpp"
 #include "fake/store_workers.hpp"
-#include "helper/helper.hpp"
+#include "helper/core/helper.hpp"
 
 namespace tp::sim {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "checks/history.hpp"
-#include "uplink/uplink.hpp"
+#include "rank/uplink/uplink.hpp"
 
 namespace tp::sim {
 

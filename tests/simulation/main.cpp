@@ -8,7 +8,7 @@
 #include <mutex>
 #include <thread>
 
-#include "protocol/failures.hpp"
+#include "common/protocol/failures.hpp"
 #include "rare_paths.hpp"
 #include "run_seed.hpp"
 

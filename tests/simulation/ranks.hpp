@@ -1,8 +1,8 @@
 // Real sessions that carry out a workload, and report each answer to the checks.
 #pragma once
 
-#include "async/task.hpp"
 #include "checks/answer_checks.hpp"
+#include "common/async/task.hpp"
 #include "fake/store_workers.hpp"
 #include "machine.hpp"
 #include "workload.hpp"

@@ -1,5 +1,5 @@
 // How a SimulatedRank writes whole steps.
-#include "async/side_by_side.hpp"
+#include "common/async/side_by_side.hpp"
 #include "ranks.hpp"
 #include "whole_steps.hpp"
 

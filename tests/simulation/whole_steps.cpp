@@ -1,7 +1,7 @@
 #include "whole_steps.hpp"
 
-#include "client/outgoing_part.hpp"
-#include "format/part_builder.hpp"
+#include "common/format/part_builder.hpp"
+#include "rank/client/outgoing_part.hpp"
 
 namespace tp::sim {
 namespace {

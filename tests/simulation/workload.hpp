@@ -2,7 +2,7 @@
 #pragma once
 
 #include "checks/history.hpp"
-#include "client/session.hpp"
+#include "rank/client/session.hpp"
 
 namespace tp::sim {
 

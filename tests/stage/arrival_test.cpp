@@ -1,4 +1,4 @@
-#include "stage/arrival.hpp"
+#include "helper/stage/arrival.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "stage/credit.hpp"
+#include "helper/stage/credit.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "stage/fair_queue.hpp"
+#include "helper/stage/fair_queue.hpp"
 
 #include <gmock/gmock.h>
 

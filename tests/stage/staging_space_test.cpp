@@ -1,4 +1,4 @@
-#include "stage/staging_space.hpp"
+#include "helper/stage/staging_space.hpp"
 
 #include <gmock/gmock.h>
 

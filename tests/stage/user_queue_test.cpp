@@ -1,4 +1,4 @@
-#include "stage/user_queue.hpp"
+#include "helper/stage/user_queue.hpp"
 
 #include <gmock/gmock.h>
 

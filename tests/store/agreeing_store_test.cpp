@@ -1,4 +1,4 @@
-#include "store/agreeing_store.hpp"
+#include "common/store/agreeing_store.hpp"
 
 #include <mutex>
 #include <random>

@@ -1,10 +1,10 @@
 // The room that ballast keeps, and how a store says that it has none.
-#include "store/ballast.hpp"
+#include "common/store/ballast.hpp"
 
+#include "common/store/forwarding_store.hpp"
+#include "common/store/posix_store.hpp"
+#include "common/store/s3_store.hpp"
 #include "store/fixtures.hpp"
-#include "store/forwarding_store.hpp"
-#include "store/posix_store.hpp"
-#include "store/s3_store.hpp"
 #include "store/scripted_server.hpp"
 
 namespace tp {

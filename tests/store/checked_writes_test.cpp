@@ -2,9 +2,9 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include "common/store/s3_checksums.hpp"
+#include "common/store/s3_store.hpp"
 #include "store/fixtures.hpp"
-#include "store/s3_checksums.hpp"
-#include "store/s3_store.hpp"
 #include "store/scripted_server.hpp"
 
 namespace {

@@ -1,7 +1,7 @@
-#include "store/continuation.hpp"
+#include "common/store/continuation.hpp"
 
+#include "common/format/layout.hpp"
 #include "fixtures.hpp"
-#include "format/layout.hpp"
 
 namespace tp {
 namespace {

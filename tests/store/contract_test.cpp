@@ -1,9 +1,9 @@
 // What every kind of store must do. The S3 kinds exist when tests/support/s3.py has started a server.
 #include <random>
 
-#include "format/layout.hpp"
+#include "common/format/layout.hpp"
+#include "common/store/s3_location.hpp"
 #include "store/fixtures.hpp"
-#include "store/s3_location.hpp"
 
 namespace tp {
 namespace {

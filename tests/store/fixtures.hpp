@@ -4,10 +4,10 @@
 #include <future>
 #include <latch>
 
+#include "common/store/exclusive.hpp"
+#include "common/store/keys.hpp"
+#include "common/store/open.hpp"
 #include "format/expect.hpp"
-#include "store/exclusive.hpp"
-#include "store/keys.hpp"
-#include "store/open.hpp"
 
 namespace tp {
 

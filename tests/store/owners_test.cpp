@@ -1,13 +1,13 @@
-#include "store/owners.hpp"
+#include "common/store/owners.hpp"
 
 #include <gtest/gtest.h>
 
 #include <filesystem>
 
-#include "format/envelope.hpp"
-#include "store/keys.hpp"
-#include "store/marks.hpp"
-#include "store/open.hpp"
+#include "common/format/envelope.hpp"
+#include "common/store/keys.hpp"
+#include "common/store/marks.hpp"
+#include "common/store/open.hpp"
 
 namespace tp {
 namespace {

@@ -1,13 +1,13 @@
-#include "store/results.hpp"
+#include "common/store/results.hpp"
 
 #include <numeric>
 #include <random>
 
-#include "format/envelope.hpp"
-#include "format/layout.hpp"
+#include "common/format/envelope.hpp"
+#include "common/format/layout.hpp"
+#include "common/store/run_order.hpp"
 #include "format/samples.hpp"
 #include "store/fixtures.hpp"
-#include "store/run_order.hpp"
 
 namespace tp {
 namespace {

@@ -1,8 +1,8 @@
-#include "store/run_files.hpp"
+#include "common/store/run_files.hpp"
 
+#include "common/format/layout.hpp"
+#include "common/store/results.hpp"
 #include "fixtures.hpp"
-#include "format/layout.hpp"
-#include "store/results.hpp"
 
 namespace tp {
 namespace {

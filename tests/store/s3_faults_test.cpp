@@ -3,12 +3,12 @@
 
 #include <thread>
 
+#include "common/store/gateways.hpp"
+#include "common/store/keys.hpp"
+#include "common/store/s3_store.hpp"
+#include "common/store/sharded_store.hpp"
 #include "store/fixtures.hpp"
-#include "store/gateways.hpp"
-#include "store/keys.hpp"
-#include "store/s3_store.hpp"
 #include "store/scripted_server.hpp"
-#include "store/sharded_store.hpp"
 
 namespace tp {
 namespace {

@@ -1,4 +1,4 @@
-#include "store/s3_location.hpp"
+#include "common/store/s3_location.hpp"
 
 #include <map>
 

@@ -4,8 +4,8 @@
 
 #include <semaphore>
 
+#include "common/store/s3_store.hpp"
 #include "store/fixtures.hpp"
-#include "store/s3_store.hpp"
 
 namespace {
 

@@ -10,7 +10,7 @@
 #include <optional>
 #include <thread>
 
-#include "base/result.hpp"
+#include "common/base/result.hpp"
 
 namespace tp {
 namespace {

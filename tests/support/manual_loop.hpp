@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "env/loop.hpp"
+#include "common/env/loop.hpp"
 
 namespace tp::test {
 

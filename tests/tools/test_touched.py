@@ -8,11 +8,11 @@ from support.build import ROOT, run_program
 
 
 @pytest.mark.parametrize("changed, expected", [
-    ("src/dashboard/board.cpp", "tests/dashboard tests/docs/test_source_tree.py"),
-    ("src/dashboard/board.cpp docs/operating.md", "tests/dashboard tests/docs"),
+    ("src/operator/dashboard/board.cpp", "tests/dashboard tests/docs/test_source_tree.py"),
+    ("src/operator/dashboard/board.cpp docs/operating.md", "tests/dashboard tests/docs"),
     ("tests/cli/test_scale.py tests/cli/test_deleted.py", "tests/cli/test_scale.py"),
     ("tests/faults/rig/site.py tests/faults/test_links.py", "tests/faults"),
-    ("src/base/result.hpp src/codec/encode.cpp", "tests"),
+    ("src/common/base/result.hpp src/common/codec/encode.cpp", "tests"),
     ("src/unheard_of/file.cpp", "tests"),
     ("tests/support/s3.py", "tests"),
     ("", ""),

@@ -1,4 +1,4 @@
-#include "upkeep/rota.hpp"
+#include "helper/upkeep/rota.hpp"
 
 #include <gtest/gtest.h>
 

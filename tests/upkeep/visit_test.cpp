@@ -1,12 +1,12 @@
 // A visit meets a crash, a rival or an `rm` at each of its calls to the store in turn.
-#include "upkeep/visit.hpp"
+#include "helper/upkeep/visit.hpp"
 
 #include <gmock/gmock.h>
 
-#include "reader/removal.hpp"
+#include "common/store/keys.hpp"
+#include "helper/upkeep/share.hpp"
 #include "reader/run_writer.hpp"
-#include "store/keys.hpp"
-#include "upkeep/share.hpp"
+#include "results/reader/removal.hpp"
 
 namespace tp::upkeep {
 namespace {

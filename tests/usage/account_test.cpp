@@ -1,4 +1,4 @@
-#include "usage/account.hpp"
+#include "common/usage/account.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,15 +1,15 @@
-#include "usage/measure.hpp"
+#include "common/usage/measure.hpp"
 
 #include <fstream>
 #include <sstream>
 
-#include "format/layout.hpp"
+#include "common/format/layout.hpp"
+#include "common/store/deletions.hpp"
+#include "common/store/forwarding_store.hpp"
+#include "common/store/results.hpp"
+#include "common/usage/user_settings.hpp"
 #include "format/samples.hpp"
-#include "store/deletions.hpp"
 #include "store/fixtures.hpp"
-#include "store/forwarding_store.hpp"
-#include "store/results.hpp"
-#include "usage/user_settings.hpp"
 
 namespace tp {
 namespace {

@@ -1,4 +1,4 @@
-#include "usage/size.hpp"
+#include "common/usage/size.hpp"
 
 #include "format/expect.hpp"
 

@@ -1,4 +1,4 @@
-#include "writer/array.hpp"
+#include "rank/writer/array.hpp"
 
 #include <gtest/gtest.h>
 #include <hwy/targets.h>

@@ -1,4 +1,4 @@
-#include "writer/backlog.hpp"
+#include "rank/writer/backlog.hpp"
 
 #include <gmock/gmock.h>
 

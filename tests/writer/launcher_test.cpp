@@ -1,4 +1,4 @@
-#include "launch/launcher.hpp"
+#include "rank/launch/launcher.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,10 +1,10 @@
-#include "helper/launches.hpp"
+#include "helper/core/launches.hpp"
 
 #include <gtest/gtest.h>
 
-#include "format/envelope.hpp"
-#include "format/layout.hpp"
-#include "helper/declare.hpp"
+#include "common/format/envelope.hpp"
+#include "common/format/layout.hpp"
+#include "helper/core/declare.hpp"
 #include "store/fixtures.hpp"
 
 namespace tp {

@@ -1,8 +1,8 @@
-#include "ledger/roster.hpp"
+#include "helper/ledger/roster.hpp"
 
 #include <gmock/gmock.h>
 
-#include "format/ledger_snapshot.hpp"
+#include "common/format/ledger_snapshot.hpp"
 
 namespace tp {
 namespace {

@@ -1,4 +1,4 @@
-#include "writer/slabs.hpp"
+#include "rank/writer/slabs.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "writer/watch.hpp"
+#include "rank/writer/watch.hpp"
 
 #include <gmock/gmock.h>
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "checks/data_checks.hpp"
-#include "client/session.hpp"
+#include "rank/client/session.hpp"
 
 namespace tp::sim {
 

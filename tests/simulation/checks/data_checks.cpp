@@ -2,8 +2,8 @@
 
 #include <cstring>
 
-#include "reader/run.hpp"
-#include "store/results.hpp"
+#include "common/store/results.hpp"
+#include "results/reader/run.hpp"
 
 namespace tp::sim {
 

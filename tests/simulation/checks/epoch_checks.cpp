@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "format/envelope.hpp"
+#include "common/format/envelope.hpp"
 
 namespace tp::sim {
 namespace {

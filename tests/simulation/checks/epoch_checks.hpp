@@ -3,7 +3,7 @@
 #pragma once
 
 #include "checks/history.hpp"
-#include "ledger/messages.hpp"
+#include "helper/ledger/messages.hpp"
 
 namespace tp::sim {
 

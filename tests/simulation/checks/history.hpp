@@ -2,9 +2,9 @@
 #pragma once
 
 #include "cluster.hpp"
-#include "format/manifest.hpp"
-#include "node/entries.hpp"
-#include "protocol/tuning.hpp"
+#include "common/format/manifest.hpp"
+#include "common/protocol/tuning.hpp"
+#include "helper/node/entries.hpp"
 
 namespace tp::sim {
 

@@ -1,7 +1,7 @@
 #include "checks/ledger_checks.hpp"
 
-#include "format/envelope.hpp"
-#include "ledger/chain.hpp"
+#include "common/format/envelope.hpp"
+#include "helper/ledger/chain.hpp"
 
 namespace tp::sim {
 

@@ -1,6 +1,6 @@
 #include "checks/send_checks.hpp"
 
-#include "protocol/tuning.hpp"
+#include "common/protocol/tuning.hpp"
 
 namespace tp::sim {
 namespace {

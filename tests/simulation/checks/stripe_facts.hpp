@@ -2,7 +2,7 @@
 #pragma once
 
 #include "checks/history.hpp"
-#include "format/stripe.hpp"
+#include "common/format/stripe.hpp"
 
 namespace tp::sim {
 

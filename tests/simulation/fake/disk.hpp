@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "env/journal.hpp"
+#include "common/env/journal.hpp"
 #include "fake/process.hpp"
 
 namespace tp::sim {

@@ -1,7 +1,7 @@
 // etcd as one linearizable map with a log, and a client with the real one's timing.
 #pragma once
 
-#include "env/kv.hpp"
+#include "common/env/kv.hpp"
 #include "fake/process.hpp"
 
 namespace tp::sim {

@@ -1,8 +1,8 @@
 // The store's contents. As a Store it answers at once and never fails; helpers reach it through StoreWorkers.
 #pragma once
 
+#include "common/store/store.hpp"
 #include "fake/process.hpp"
-#include "store/store.hpp"
 
 namespace tp::sim {
 

@@ -2,7 +2,7 @@
 
 #include <sstream>
 
-#include "async/rpc.hpp"
+#include "common/async/rpc.hpp"
 
 namespace tp::sim {
 namespace {

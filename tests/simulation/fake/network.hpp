@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "env/network.hpp"
+#include "common/env/network.hpp"
 #include "fake/process.hpp"
 
 namespace tp::sim {

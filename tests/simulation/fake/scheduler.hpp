@@ -8,8 +8,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/result.hpp"
-#include "env/loop.hpp"
+#include "common/base/result.hpp"
+#include "common/env/loop.hpp"
 
 namespace tp::sim {
 

@@ -7,7 +7,7 @@
 
 #include <any>
 
-#include "env/workers.hpp"
+#include "common/env/workers.hpp"
 #include "fake/files.hpp"
 #include "fake/process.hpp"
 

@@ -1,10 +1,10 @@
 #include "faults/aim.hpp"
 
-#include "helper/opener.hpp"
-#include "hold/messages.hpp"
-#include "protocol/send.hpp"
-#include "publish/analyst.hpp"
-#include "relay/messages.hpp"
+#include "common/protocol/send.hpp"
+#include "helper/core/opener.hpp"
+#include "helper/hold/messages.hpp"
+#include "helper/publish/analyst.hpp"
+#include "helper/relay/messages.hpp"
 
 namespace tp::sim {
 

@@ -1,7 +1,0 @@
-#include "cli/netcdf_program.hpp"
-
-namespace tp::cli {
-
-Result<NetcdfWriter> netcdf_writer() { return &export_netcdf; }
-
-}  // namespace tp::cli

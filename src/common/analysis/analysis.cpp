@@ -1,0 +1,249 @@
+#include "common/analysis/analysis.hpp"
+
+#include <functional>
+#include <set>
+
+#include "common/analysis/features/features.hpp"
+#include "common/analysis/partial.hpp"
+#include "common/analysis/pictures/pictures.hpp"
+#include "common/analysis/plugins/plugins.hpp"
+#include "common/analysis/share_reader.hpp"
+#include "common/codec/levels.hpp"
+
+namespace tp {
+namespace analysis {
+namespace {
+
+// One of the analyses that a field asks for.
+struct Wanted {
+  std::vector<std::string> place;  // The keys that lead to it in the result.
+  std::function<std::unique_ptr<Mapper>()> mapper;
+  std::function<std::unique_ptr<Reducer>()> reducer;
+};
+
+// Analyses know only plain floats. They see integers and cells with components as find_levels() does.
+bool needs_levels(const FieldSpec& field) { return field.dtype > Dtype::kFloat64; }
+
+std::vector<Wanted> wanted_by(FieldSpec field, const Stats& all, const AnalysisOptions& options) {
+  Stats stats = all.levels();
+  if (needs_levels(field)) {
+    field.dtype = Dtype::kFloat64;
+    field.fill_value.reset();
+    stats.nan_count += std::exchange(stats.fill_count, 0);
+  }
+  std::vector<Wanted> wanted;
+  if (field.features_above) {
+    wanted.push_back(
+        {{"features"}, [=] { return feature_mapper(field); }, [=] { return feature_reducer(field); }});
+  }
+  if (field.pictures) {
+    wanted.push_back({{"pictures"},
+                      [=] { return picture_mapper(field, stats); },
+                      [=] { return picture_reducer(field, stats); }});
+  }
+  for (const std::string& name : std::set(field.plugins.begin(), field.plugins.end())) {
+    const PluginJob job{name, field, stats, options};
+    wanted.push_back(
+        {{"plugins", name}, [=] { return plugin_mapper(job); }, [=] { return plugin_reducer(job); }});
+  }
+  return wanted;
+}
+
+// A stage until its first failure, and from then on the cause.
+template <class Stage>
+class Attempt {
+ public:
+  explicit Attempt(std::unique_ptr<Stage> stage) : stage_(std::move(stage)) {}
+
+  template <class Input>
+  void add(const Input& input) {
+    if (!stage_) return;
+    if (const Result<> added = stage_->add(input); !added) give_up(added.error());
+  }
+
+  // Of several causes the same one is kept, whichever comes first.
+  void give_up(const Error& cause) {
+    if (stage_ || cause.message < cause_.message) cause_ = cause;
+    stage_.reset();
+  }
+
+  [[nodiscard]] bool failed() const { return !stage_; }
+
+  template <class... Args>
+  auto finish(Args&... args) -> decltype(std::declval<Stage>().finish(args...)) {
+    if (!stage_) return fail(cause_);
+    return std::exchange(stage_, nullptr)->finish(args...);
+  }
+
+ private:
+  std::unique_ptr<Stage> stage_;
+  Error cause_{};
+};
+
+// A share comes from a peer.
+Result<> check_share(const AnalysisShare& share) {
+  const Result<Declaration> declaration = normalize({{"share", "0"}, 0, 1, {share.field}});
+  if (!declaration) return fail(declaration.error());
+  for (const StoredBlock& block : share.blocks) {
+    if (block.file >= share.keys.size()) return fail(Code::kInvalid, "block {} has no file", block.block);
+    if (Result<> inside = declaration->check_block(0, 0, block.box); !inside) return inside;
+  }
+  return {};
+}
+
+Error cancelled() { return {Code::kUnavailable, "the share was cancelled"}; }
+
+Result<> map_blocks(Store& store, const AnalysisShare& share, std::vector<Attempt<Mapper>>& mappers,
+                    MapProgress& progress) {
+  ShareReader reader(store, share);
+  std::vector<double> levels;
+  for (;;) {
+    progress.is_analysing = false;
+    const Result<bool> fetched = reader.fetch();
+    progress.is_analysing = true;
+    if (!fetched || !*fetched) return fetched.map([](bool /*any*/) {});
+    const auto turn = progress.core ? std::unique_lock(*progress.core) : std::unique_lock<std::mutex>();
+    while (reader.has_fetched()) {
+      if (progress.cancelled) return fail(cancelled());
+      Result<Cells> cells = reader.decode_next();
+      if (!cells) return fail(cells.error());
+      if (needs_levels(share.field)) {
+        levels.resize(cells->box.cells());
+        find_levels(share.field.dtype, share.field.fill_value, cells->bytes, levels);
+        cells->bytes = std::as_bytes(std::span(levels));
+      }
+      for (Attempt<Mapper>& mapper : mappers) mapper.add(*cells);
+    }
+  }
+}
+
+Result<Partial> finish_mapping(const AnalysisShare& share, std::vector<Attempt<Mapper>>& mappers) {
+  Partial partial{kPartialVersion};
+  for (const StoredBlock& block : share.blocks) partial.cells += block.box.cells();
+  size_t room = kMaxPartialBytes - (size_t{2} << 20);  // The rest is for framing and causes of failure.
+  for (Attempt<Mapper>& mapper : mappers) {
+    Result<std::string> bytes = mapper.finish();
+    if (!bytes && bytes.error().code == Code::kUnavailable && !share.is_last_try) return fail(bytes.error());
+    if (bytes && bytes->size() > room) {
+      bytes = fail(Code::kInvalid, "a share's analyses together made over {} MiB", kMaxPartialBytes >> 20);
+    }
+    room -= bytes ? bytes->size() : 0;
+    partial.parts.push_back(bytes ? Part{{}, std::move(*bytes)} : Part{bytes.error().message});
+  }
+  return partial;
+}
+
+}  // namespace
+}  // namespace analysis
+
+using analysis::Attempt;
+using analysis::Json;
+
+std::vector<FieldSpec> passes_over(const FieldSpec& field) {
+  std::vector<FieldSpec> passes;
+  FieldSpec pass = field;
+  pass.plugins.clear();
+  if (wants_analysis(pass)) passes.push_back(pass);
+  pass.features_above.reset();
+  pass.pictures = false;
+  for (const std::string& name : std::set(field.plugins.begin(), field.plugins.end())) {
+    pass.plugins = {name};
+    passes.push_back(pass);
+  }
+  return passes;
+}
+
+void FieldAnalysis::add(FieldAnalysis pass) {
+  Json both = json.empty() ? Json::object() : Json::parse(json);
+  both.update(Json::parse(pass.json), /*merge_objects=*/true);
+  json = both.dump();
+  std::ranges::move(pass.attachments, std::back_inserter(attachments));
+}
+
+Result<std::string> map_share(Store& store, const AnalysisShare& share, const AnalysisOptions& options,
+                              const std::shared_ptr<MapProgress>& progress) {
+  if (progress->cancelled) return fail(analysis::cancelled());
+  if (const Result<> valid = analysis::check_share(share); !valid) return fail(valid.error());
+  std::vector<Attempt<analysis::Mapper>> mappers;
+  for (const auto& wanted : analysis::wanted_by(share.field, share.stats, options)) {
+    mappers.emplace_back(wanted.mapper());
+  }
+  return analysis::map_blocks(store, share, mappers, *progress)
+      .and_then([&] { return analysis::finish_mapping(share, mappers); })
+      .map([](const analysis::Partial& partial) { return serialize(partial); });
+}
+
+class AnalysisMerger::State {
+ public:
+  State(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options)
+      : step_cells_((stats.count + stats.nan_count + stats.inf_count + stats.fill_count) /
+                    stats.components()) {
+    for (const auto& wanted : analysis::wanted_by(field, stats, options)) {
+      places_.push_back(wanted.place);
+      reducers_.emplace_back(wanted.reducer());
+    }
+  }
+
+  void add(const std::string& bytes) {
+    constexpr size_t kMaxCauseBytes = 2000;
+    const auto partial = deserialize<analysis::Partial>(bytes_of(bytes));
+    if (!partial || partial->version != analysis::kPartialVersion ||
+        partial->parts.size() != reducers_.size()) {
+      unreadable_ = true;
+      return;
+    }
+    merged_cells_ += partial->cells;
+    for (size_t i = 0; i < reducers_.size(); ++i) {
+      const analysis::Part& part = partial->parts[i];
+      if (part.failure) reducers_[i].give_up({Code::kInvalid, part.failure->substr(0, kMaxCauseBytes)});
+      reducers_[i].add(part.bytes);
+    }
+  }
+
+  [[nodiscard]] bool all_failed() const {
+    return std::ranges::all_of(reducers_, &Attempt<analysis::Reducer>::failed);
+  }
+
+  FieldAnalysis finish() {
+    FieldAnalysis result;
+    Json json = Json::object();
+    for (size_t i = 0; i < reducers_.size(); ++i) {
+      const Result<> complete = reducers_[i].failed() ? Result<>() : check_complete();
+      const Result<Json> report = complete.and_then([&] { return reducers_[i].finish(result.attachments); });
+      if (!report && report.error().code == Code::kUnavailable) result.interruption = report.error();
+      Json* entry = &json;
+      for (const std::string& key : places_[i]) entry = &(*entry)[key];
+      *entry = {{"status", report ? "ok" : "failed"}};
+      entry->update(report ? *report : Json{{"error", report.error().message}});
+    }
+    // A plug-in's message may hold any bytes.
+    result.json = json.dump(-1, ' ', false, Json::error_handler_t::replace);
+    return result;
+  }
+
+ private:
+  [[nodiscard]] Result<> check_complete() const {
+    if (unreadable_) return fail(Code::kCorrupt, "a share's result was malformed, or of another version");
+    if (merged_cells_ == step_cells_) return {};
+    return fail(Code::kCorrupt, "the shares held {} cells, but the step has {}", merged_cells_, step_cells_);
+  }
+
+  std::vector<std::vector<std::string>> places_;
+  std::vector<Attempt<analysis::Reducer>> reducers_;
+  uint64_t step_cells_;
+  uint64_t merged_cells_ = 0;
+  bool unreadable_ = false;
+};
+
+AnalysisMerger::AnalysisMerger(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options)
+    : state_(std::make_unique<State>(field, stats, options)) {}
+
+AnalysisMerger::~AnalysisMerger() = default;
+
+void AnalysisMerger::add(const std::string& partial) { state_->add(partial); }
+
+bool AnalysisMerger::all_failed() const { return state_->all_failed(); }
+
+FieldAnalysis AnalysisMerger::finish() { return state_->finish(); }
+
+}  // namespace tp

@@ -1,0 +1,77 @@
+// Analyses of a whole field: features, pictures and plug-ins. They see decoded values. The assembler splits a
+// field's blocks into shares, helpers map the shares, and the assembler merges what they return.
+// The result does not depend on how the blocks were shared out. These calls block.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "common/format/manifest.hpp"
+#include "common/store/store.hpp"
+
+namespace tp {
+
+struct AnalysisOptions {
+  std::string plugin_dir;  // Empty: no plug-in is installed.
+  uint32_t plugin_seconds = 10;
+  uint64_t plugin_memory_bytes = uint64_t{1} << 30;
+};
+
+inline bool wants_analysis(const FieldSpec& field) {
+  return field.features_above || field.pictures || !field.plugins.empty();
+}
+
+// The field once for each pass over its blocks: one for features and pictures, and one for each plug-in, so
+// that a slow plug-in holds up nothing else.
+std::vector<FieldSpec> passes_over(const FieldSpec& field);
+
+struct AnalysisShare {
+  FieldSpec field;
+  Stats stats;                    // Of the whole field.
+  std::vector<std::string> keys;  // Store keys, which StoredBlock::file indexes.
+  std::vector<StoredBlock> blocks;
+  bool is_last_try = false;  // An interruption is then recorded, since the analysis may be causing it.
+  MSGPACK_DEFINE(field, stats, keys, blocks, is_last_try)
+};
+
+// No share's partial result is larger.
+constexpr size_t kMaxPartialBytes = size_t{64} << 20;
+
+// Lets another thread follow a mapping, and stop it.
+struct MapProgress {
+  std::atomic<bool> is_analysing = false;  // Rather than waiting for a thread or for the store.
+  std::atomic<bool> cancelled = false;
+  std::shared_ptr<std::mutex>
+      core;  // Mappings that share one wait for the store together, and compute in turn.
+};
+
+// Holds a few MB of the share in memory at a time. Fails if the store does, or it is interrupted or
+// cancelled. An analysis that fails is recorded as failed in the partial result.
+Result<std::string> map_share(Store& store, const AnalysisShare& share, const AnalysisOptions& options,
+                              const std::shared_ptr<MapProgress>& progress = std::make_shared<MapProgress>());
+
+struct FieldAnalysis {
+  std::string json;                                         // For FieldResult::analysis_json.
+  std::vector<std::pair<std::string, Buffer>> attachments;  // Name and contents.
+  std::optional<Error> interruption;                        // The JSON has it as a failure.
+
+  // Takes in the result of another pass.
+  void add(FieldAnalysis pass);
+};
+
+// Takes the partial results one at a time, in any order, so that they need not all be in memory.
+class AnalysisMerger {
+ public:
+  AnalysisMerger(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options);
+  ~AnalysisMerger();
+  void add(const std::string& partial);
+  // True once every analysis has failed. The other shares may then be left out.
+  [[nodiscard]] bool all_failed() const;
+  FieldAnalysis finish();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tp

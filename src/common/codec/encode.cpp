@@ -1,0 +1,169 @@
+#include "common/codec/encode.hpp"
+
+#include "common/codec/components.hpp"
+#include "common/codec/escapes.hpp"
+#include "common/codec/levels.hpp"
+#include "common/codec/modelled.hpp"
+#include "common/codec/quantise.hpp"
+
+namespace tp {
+namespace codec {
+namespace {
+
+struct Attempt {
+  ByteSpan bytes;  // In the thread's workspace.
+  size_t escapes = 0;
+};
+
+template <class T, class Code>
+Attempt encode_as(const Quantiser<T>& quantiser, CodecMode mode, const Extent& extent, ByteSpan values) {
+  const Workspace& space = Workspace::of_this_thread();
+  const std::span codes(space.codes.as<Code>(), cells_in(extent));
+  quantise(quantiser, values, codes.data(), space.bitmap.as<uint64_t>());
+  const auto runs = find_runs(space.bitmap.as<uint64_t>(), codes.size(), space.runs.as<uint32_t>());
+  auto* taken = space.patterns.as<Bits<T>>();
+  const std::span patterns(taken, take_escapes(runs, values, codes.data(), taken));
+
+  const ChunkHeader header{.method = quantiser.method,
+                           .mode = mode,
+                           .shift = quantiser.shift,
+                           .runs = static_cast<uint32_t>(runs.size()),
+                           .step_bits = std::bit_cast<Bits<T>>(quantiser.step),
+                           .base = quantiser.base,
+                           .escapes = static_cast<uint32_t>(patterns.size()),
+                           .cells = static_cast<uint32_t>(codes.size())};
+  return {write_arrays<Code, Bits<T>>(header, extent), patterns.size()};
+}
+
+template <class T>
+Attempt encode_with(const Quantiser<T>& quantiser, CodecMode mode, const Extent& extent, ByteSpan values) {
+  return with_code<T>(quantiser.method, [&]<class Code>(Code /*zero*/) {
+    return encode_as<T, Code>(quantiser, mode, extent, values);
+  });
+}
+
+Buffer verbatim(Method method, ByteSpan bytes) {
+  const FreshBuffer chunk(kRawHeaderBytes + bytes.size());
+  const ChunkHeader header{.method = method};
+  std::memcpy(chunk.bytes.data(), &header, kRawHeaderBytes);
+  std::memcpy(&chunk.bytes[kRawHeaderBytes], bytes.data(), bytes.size());
+  return chunk.buffer;
+}
+
+// Copies out the encoding, or the raw values if they are no longer.
+Buffer keep(ByteSpan encoded, ByteSpan values) {
+  return encoded.size() < kRawHeaderBytes + values.size() ? Buffer::copy_of(encoded)
+                                                          : verbatim(Method::kRaw, values);
+}
+
+bool is_uniform(ByteSpan values, size_t cell_bytes) {
+  return std::memcmp(values.data(), values.data() + cell_bytes, values.size() - cell_bytes) == 0;
+}
+
+// Land, or fluid still at rest.
+template <class T>
+EncodedChunk encode_uniform(ByteSpan cell, size_t copies, T fill) {
+  Stats stats = measure(cell, fill, survey(cell, fill));
+  for (uint64_t* count : {&stats.count, &stats.nan_count, &stats.inf_count, &stats.fill_count})
+    *count *= copies;
+  for (uint64_t& count : stats.histogram.counts) count *= copies;
+  return {verbatim(Method::kUniform, cell), std::move(stats)};
+}
+
+// `interpolated` may be empty. If it is well ahead of `small`, the lattice seldom beats it.
+Buffer best_of(Dtype dtype, const Extent& extent, const Buffer& small, const Buffer& interpolated) {
+  if (!interpolated.empty() && interpolated.size() < small.size() / 4 * 3) return interpolated;
+  const Buffer shrunk = shrink_chunk(dtype, extent, small);
+  return !interpolated.empty() && interpolated.size() < shrunk.size() ? interpolated : shrunk;
+}
+
+template <class T>
+EncodedChunk encode_floats(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
+  const T fill = fill_as<T>(settings.fill_value);
+  if (is_uniform(values, sizeof(T))) {
+    return encode_uniform(values.first(sizeof(T)), cells_in(extent), fill);
+  }
+  const Survey<T> found = survey(values, fill);
+  EncodedChunk chunk{.stats = measure(values, fill, found)};
+  const CodecMode mode = mode_for(settings.mode, extent);
+  const Quantiser<T> quantiser = choose_quantiser(settings, fill, found);
+  const Attempt first = encode_with(quantiser, mode, extent, values);
+  chunk.bytes = keep(first.bytes, values);
+  Buffer interpolated;
+  if (settings.mode == CodecMode::kBest && quantiser.method != Method::kMantissa)
+    interpolated =
+        write_interpolated_chunk(quantiser, found, extent, load<ChunkHeader>(first.bytes.data()), values);
+
+  // A bound near the spacing of the floats sends many valid cells to the escapes; lossless may then do
+  // better.
+  const size_t valid_escapes = first.escapes - (cells_in(extent) - found.valid);
+  if (valid_escapes > found.valid / 8) {
+    const Attempt exact = encode_with(lossless_quantiser(fill, found), mode, extent, values);
+    if (exact.bytes.size() < chunk.bytes.size()) chunk.bytes = keep(exact.bytes, values);
+  }
+  if (settings.mode == CodecMode::kBest)
+    chunk.bytes = best_of(settings.dtype, extent, chunk.bytes, interpolated);
+  return chunk;
+}
+
+Stats measure_levels(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
+  const std::span levels(Workspace::of_this_thread().levels.as<double>(), cells_in(extent));
+  const size_t filled = find_levels(settings.dtype, settings.fill_value, values, levels);
+  const auto none = fill_as<double>(std::nullopt);
+  Stats stats = measure(std::as_bytes(levels), none, survey(std::as_bytes(levels), none));
+  stats.nan_count -= filled;
+  stats.fill_count = filled;
+  return stats;
+}
+
+template <class T>
+Buffer encode_integers(CodecMode mode, const Extent& extent, ByteSpan values) {
+  if (is_uniform(values, sizeof(T))) return verbatim(Method::kUniform, values.first(sizeof(T)));
+  using Code = IntegerCode<T>;
+  const std::span codes(Workspace::of_this_thread().codes.as<Code>(), cells_in(extent));
+  const T* cells = cells_of<T>(values);
+  // NOLINTNEXTLINE(bugprone-signed-char-misuse,cert-str34-c): extending the sign keeps -1 next to 0.
+  for (size_t i = 0; i < codes.size(); ++i) codes[i] = static_cast<Code>(load<T>(cells + i));
+  const ChunkHeader header{
+      .method = Method::kIntegers, .mode = mode, .cells = static_cast<uint32_t>(codes.size())};
+  return keep(write_arrays<Code, Bits<T>>(header, extent), values);
+}
+
+// Not inlined, so that no arithmetic moves out from under the caller's DefaultFloatMode.
+[[gnu::noinline]] EncodedChunk encode(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
+  if (components_of(settings.dtype) > 1) {
+    EncodedChunk chunk = encode_components(settings, extent, values);
+    if (chunk.bytes.size() > kRawHeaderBytes + values.size()) chunk.bytes = verbatim(Method::kRaw, values);
+    chunk.stats.parts.push_back(measure_levels(settings, extent, values));
+    return chunk;
+  }
+  return with_scalar(settings.dtype, [&]<class T>(T /*zero*/) -> EncodedChunk {
+    if constexpr (std::is_integral_v<T>) {
+      const Buffer bytes = encode_integers<T>(mode_for(settings.mode, extent), extent, values);
+      return {settings.mode == CodecMode::kBest ? shrink_chunk(settings.dtype, extent, bytes) : bytes,
+              measure_levels(settings, extent, values)};
+    } else {
+      return encode_floats<T>(settings, extent, values);
+    }
+  });
+}
+
+}  // namespace
+
+Buffer encode_patterns(size_t pattern_bytes, ByteSpan patterns) {
+  const Extent extent{1, 1, patterns.size() / pattern_bytes};
+  return (pattern_bytes == 4
+              ? encode_integers<uint32_t>
+              : encode_integers<uint64_t>)(mode_for(CodecMode::kSmall, extent), extent, patterns);
+}
+
+}  // namespace codec
+
+EncodedChunk encode_chunk(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
+  invariant(codec::is_chunk(settings.dtype, extent, values.size()),
+            "the values are not a chunk of that extent");
+  const codec::DefaultFloatMode float_mode;
+  return codec::encode(settings, extent, values);
+}
+
+}  // namespace tp

@@ -1,0 +1,39 @@
+// Working memory that a thread keeps from call to call, because fresh pages are slow to touch.
+#pragma once
+
+#include <cstdlib>
+#include <memory>
+
+#include "common/base/result.hpp"
+#include "common/codec/cells.hpp"
+
+namespace tp::codec {
+
+// An aligned array that can be read `lead_bytes` before its start, where it holds zeros, and written a
+// little past its end. Pages that are never used take no memory.
+class Scratch {
+ public:
+  explicit Scratch(size_t bytes, size_t lead_bytes = kVectorBytes) {
+    size_t room = bytes + kOverrunBytes + kVectorBytes;
+    memory_.reset(static_cast<std::byte*>(std::calloc(lead_bytes + room, 1)));
+    invariant(memory_ != nullptr, "out of memory for the codec");
+    start_ = memory_.get() + lead_bytes;
+    std::align(kVectorBytes, bytes + kOverrunBytes, start_, room);
+  }
+
+  template <class T>
+  [[nodiscard]] T* as() const {
+    return static_cast<T*>(start_);
+  }
+
+ private:
+  static constexpr size_t kOverrunBytes = kWordCells * sizeof(uint64_t);
+  struct Free {
+    void operator()(std::byte* memory) const { std::free(memory); }
+  };
+
+  std::unique_ptr<std::byte, Free> memory_;
+  void* start_ = nullptr;
+};
+
+}  // namespace tp::codec

@@ -1,0 +1,32 @@
+// A bounding-volume tree, to ask which of many boxes another one meets.
+#pragma once
+
+#include <vector>
+
+#include "common/base/box.hpp"
+
+namespace tp {
+
+class BoxTree {
+ public:
+  struct Item {
+    Box box;  // Not empty.
+    uint32_t id = 0;
+  };
+
+  explicit BoxTree(std::vector<Item> items);
+
+  // In the tree's order, in which neighbours are close together.
+  [[nodiscard]] const std::vector<Item>& items() const { return items_; }
+  // Some item with another id that shares a cell with this one, or null.
+  [[nodiscard]] const Item* find_overlap(const Item& item) const;
+
+ private:
+  void build(size_t node, std::span<Item> items);
+  [[nodiscard]] const Item* search(size_t node, std::span<const Item> items, const Item& item) const;
+
+  std::vector<Item> items_;
+  std::vector<Box> bounds_;  // The children of node n are 2n + 1 and 2n + 2, each with half of its items.
+};
+
+}  // namespace tp

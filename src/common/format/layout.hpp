@@ -1,0 +1,86 @@
+// Where things lie in a store. Users' names are percent-encoded, so none can leave its folder.
+//
+//   NAME/.owner
+//   NAME/.order                     (spares a new run a look at every older one's declaration)
+//   NAME/RUN/declaration
+//   NAME/RUN/closed                 (present once the run is closed; tells how it stood then)
+//   NAME/RUN/manifests/INDEX        (12 digits)
+//   NAME/RUN/steps/INDEX/FILE       (packs and attachments, and a whole step's index)
+//   NAME/RUN/numbers/INDEX_NUMBER   (empty; tells the number of a whole step)
+//   NAME/RUN/numbers/static         (empty; the first whole step has static fields)
+//   NAME/RUN/attributes/INDEX       (the attributes that a whole step changed)
+//   NAME/RUN/digests/INDEX          (those of a step that the pool has deleted)
+//   NAME/RUN/epochs/NUMBER          (12 digits; a link of the run's chain)
+//   NAME/RUN/ledgers/NUMBER         (12 digits; the snapshot that was made for that epoch)
+//   NAME/RUN/finished               (empty; its writers ended it)
+//   NAME/RUN/deleted                (empty; present once the whole run is deleted)
+//   NAME/RUN/deleted-FROM-TO        (empty; the steps from one index to just below the other are deleted)
+//   NAME/RUN/intact                 (empty; absent while steps are deleted from a store that takes no write)
+//   NAME/.launches/MARK/N           (12 digits; when that launch with the mark last showed life)
+//   NAME/.launches/MARK/seats/...   (which process started the launch's ranks on each machine)
+//   NAME/.launches/MARK/starters/...  (which launch each such process belongs to)
+//   .unfinished/POOL/NOTE           (names a run that is open, or has unpublished blocks)
+#pragma once
+
+#include "common/format/declaration.hpp"
+
+namespace tp::layout {
+
+// A file name for any text. It never starts with a dot, and letters, digits, '-' and '_' stay as they are.
+std::string escape(std::string_view name);
+// The inverse. Empty for a file name that escape() cannot have made.
+std::optional<std::string> unescape(std::string_view file_name);
+
+std::string name_folder(std::string_view name);
+std::string owner(std::string_view name);
+std::string run_order(std::string_view name);
+std::string run_folder(const RunId& run);
+uint64_t folder_hash(const RunId& run);
+std::string declaration(const RunId& run);
+std::string closed(const RunId& run);
+std::string manifest_folder(const RunId& run);
+std::string manifest(const RunId& run, StepIndex step);
+std::string steps_folder(const RunId& run);
+std::string step_folder(const RunId& run, StepIndex step);
+std::string step_file(const RunId& run, StepIndex step, std::string_view file);
+std::string number_folder(const RunId& run);
+std::string step_number(const RunId& run, StepIndex step, int64_t number);
+std::string static_mark(const RunId& run);
+std::string attribute_folder(const RunId& run);
+std::string attributes(const RunId& run, StepIndex step);
+std::string digest_folder(const RunId& run);
+std::string digests(const RunId& run, StepIndex step);
+std::string ledger_folder(const RunId& run);
+std::string ledger(const RunId& run, uint64_t generation);
+std::string epoch_folder(const RunId& run);
+std::string epoch(const RunId& run, uint64_t number);
+// Only earlier releases wrote these three.
+std::string claim(const RunId& run, uint64_t generation);
+std::string free(const RunId& run, uint64_t generation);
+std::string successor(const RunId& run, uint64_t config);
+std::string finished(const RunId& run);
+std::string deleted(const RunId& run);
+// Empty. `rm --all` has begun while the run was being closed, so closing need not wait for its blocks.
+std::string deleting(const RunId& run);
+// Empty. In a deleted run: the steps of older runs that it replaced stay out of the timeline.
+std::string supersedes(const RunId& run);
+// In a folder that exists, since a new one takes a block that a full disk lacks.
+std::string deletion(const RunId& run, StepIndex from, StepIndex to);
+std::string intact(const RunId& run);
+std::string launch_folder(const RunId& mark);
+std::string launch(const RunId& mark, uint64_t number);
+std::string launch_seat(const RunId& mark, uint64_t number, uint64_t machine);
+std::string launch_starter(const RunId& mark, uint64_t starter);
+std::string unfinished_folder(std::string_view pool);
+
+// The number in the name of a manifest, step folder or ledger snapshot. Empty for any other name.
+std::optional<uint64_t> number_in(std::string_view file_name);
+
+// True if `name` names a file directly inside a folder, and nothing outside it.
+bool is_file_name(std::string_view name);
+
+constexpr std::string_view kDeletionPrefix = "deleted-";
+constexpr std::string_view kPackSuffix = ".pack";
+constexpr std::string_view kStripeSuffix = ".stripe";
+
+}  // namespace tp::layout

@@ -1,0 +1,86 @@
+#include "common/format/missing_value.hpp"
+
+#include <bit>
+#include <charconv>
+#include <cmath>
+
+#include "common/codec/cells.hpp"
+#include "common/codec/floats.hpp"
+
+namespace tp {
+namespace {
+
+// The mark through float32. If that is the mark itself, the number that people type for that float32.
+// A mark that float32 rounds to a number that people type, as 999999999 to 1e9, has no twin: that may be
+// data.
+// Not inlined, so that no arithmetic moves out from under the caller's DefaultFloatMode.
+[[gnu::noinline]] double twin_of(double mark) {
+  const auto narrow = static_cast<float>(mark);
+  if (!std::isnormal(narrow)) return mark;
+  const std::string text = fmt::format("{}", narrow);
+  double typed = 0;
+  std::from_chars(text.data(), text.data() + text.size(), typed);
+  if (narrow == mark) return typed;
+  return narrow == typed ? mark : narrow;
+}
+
+}  // namespace
+
+double as_cell(const FieldSpec& field, double value) {
+  const auto narrow = static_cast<float>(value);
+  return scalar_of(field.dtype) == Dtype::kFloat32 && std::isfinite(narrow) ? narrow : value;
+}
+
+std::optional<double> missing_value_of(const FieldSpec& field) {
+  const auto found = field.attributes.find("missing_value");
+  if (found == field.attributes.end()) return std::nullopt;
+  const Attribute& number = found->second;
+  return as_cell(field, number.reals.empty() ? static_cast<double>(number.integers.at(0)) : number.reals[0]);
+}
+
+Result<> check_missing_value(const FieldSpec& field) {
+  const std::optional<double> missing = missing_value_of(field);
+  if (!missing || field.bound == BoundKind::kLossless) return {};
+  if (field.fill_value && as_cell(field, *field.fill_value) == *missing) return {};
+  return fail(
+      Code::kInvalid,
+      "field '{}': with an error bound only the fill value is stored exactly, so its missing_value would "
+      "mask nothing. Declare that number as its fill_value too, or make the field lossless",
+      field.name);
+}
+
+std::vector<double> marks_of(const FieldSpec& field) {
+  std::vector<double> marks;
+  if (field.fill_value) marks.push_back(as_cell(field, *field.fill_value));
+  if (const std::optional<double> missing = missing_value_of(field)) marks.push_back(*missing);
+  return marks;
+}
+
+MarkTwins::MarkTwins(const FieldSpec& field) {
+  if (scalar_of(field.dtype) != Dtype::kFloat64) return;
+  const codec::DefaultFloatMode float_mode;
+  const std::vector<double> marks = marks_of(field);
+  for (const double mark : marks) {
+    const auto bits = std::bit_cast<uint64_t>(twin_of(mark));
+    const auto has_bits = [&](double other) { return std::bit_cast<uint64_t>(other) == bits; };
+    if (std::ranges::none_of(marks, has_bits) && std::ranges::count(twins_, bits, &Twin::bits) == 0)
+      twins_.push_back({bits, mark});
+  }
+}
+
+std::optional<Buffer> MarkTwins::replaced_in(ByteSpan cells) const {
+  std::optional<FreshBuffer> copy;
+  for (const auto [bits, mark] : twins_) {
+    size_t found = 0;
+    for (size_t at = 0; at < cells.size(); at += sizeof bits)
+      found += codec::load<uint64_t>(cells.data() + at) == bits ? 1 : 0;
+    if (found == 0) continue;
+    if (!copy) std::ranges::copy(cells, copy.emplace(cells.size()).bytes.begin());
+    for (size_t at = 0; at < cells.size(); at += sizeof bits) {
+      if (codec::load<uint64_t>(cells.data() + at) == bits) codec::store(copy->bytes.data() + at, mark);
+    }
+  }
+  return copy ? std::optional(copy->buffer) : std::nullopt;
+}
+
+}  // namespace tp

@@ -1,0 +1,46 @@
+#include "common/format/over_time.hpp"
+
+#include <cmath>
+
+#include "common/base/digest.hpp"
+#include "common/format/declaration.hpp"
+
+namespace tp {
+namespace {
+
+constexpr std::string_view kWindowsInfix = ".over";
+
+}  // namespace
+
+Result<> check_expiry(const Expiry& expiry) {
+  constexpr double kMostSeconds = 1000 * 366 * 86400.0;
+  if (expiry.after_seconds >= 0 && expiry.after_seconds <= kMostSeconds) return {};
+  return fail(Code::kInvalid, "steps are to expire after {} s, which is not from 0 to a thousand years",
+              expiry.after_seconds);
+}
+
+std::string to_string(const Expiry& expiry) {
+  if (!expiry.is_set()) return "never";
+  std::string age = "at once";
+  for (const auto& [unit, seconds] : {std::pair("s", 1), {"min", 60}, {"h", 3600}, {"d", 86400}}) {
+    if (expiry.after_seconds > 0 && (seconds == 1 || std::fmod(expiry.after_seconds, seconds) == 0))
+      age = fmt::format("after {} {}", expiry.after_seconds / seconds, unit);
+  }
+  return expiry.keep_last == 0 ? age : fmt::format("{}, but for the last {} steps", age, expiry.keep_last);
+}
+
+std::string with_suffix(const std::string& name, std::string_view suffix) {
+  if (name.size() + suffix.size() <= kMaxNameBytes) return name + std::string(suffix);
+  return fmt::format("{:.12}-{:016x}{}", name, checksum(bytes_of(name)), suffix);
+}
+
+std::string name_of_windows(const std::string& simulation, uint32_t length) {
+  return with_suffix(simulation, fmt::format("{}{}", kWindowsInfix, length));
+}
+
+bool is_name_of_windows(std::string_view simulation) {
+  const size_t digits = simulation.find_last_not_of("0123456789") + 1;
+  return digits < simulation.size() && simulation.substr(0, digits).ends_with(kWindowsInfix);
+}
+
+}  // namespace tp

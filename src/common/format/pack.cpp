@@ -1,0 +1,139 @@
+#include "common/format/pack.hpp"
+
+#include "common/base/piece_cutter.hpp"
+#include "common/format/envelope.hpp"
+#include "common/format/part_sum.hpp"
+
+namespace tp {
+namespace {
+
+// Chunks follow one another with no gaps, so offsets need not be stored: by group, then by record, then in
+// the record's own order.
+struct PackIndex {
+  std::vector<RecordHeader> headers;
+  MSGPACK_DEFINE(headers)
+};
+
+struct SpreadIndex {
+  std::vector<RecordHeader> headers;
+  std::vector<uint32_t> groups;  // For each chunk of each record. Empty in version 1, which has one group.
+  uint32_t sum_bytes = 0;
+  MSGPACK_DEFINE(headers, groups, sum_bytes)
+
+  [[nodiscard]] uint16_t format_version() const { return 2; }
+};
+
+// Each field has a group, after that of the tables. A record that makes no sense stays whole in the first.
+std::vector<uint32_t> groups_by_field(std::span<const Record> records, const PartSum& sum) {
+  std::vector<size_t> starts;
+  size_t chunks = 0;
+  for (const Record& record : records)
+    starts.push_back(std::exchange(chunks, chunks + record.header.chunks.size()));
+  std::vector<uint32_t> groups(chunks);
+  uint32_t group = 1;
+  for (const FieldSum& field : sum.fields) {
+    const std::vector<PartBoxes>& roster = sum.rosters[field.roster];
+    for (size_t i = 0; i < roster.size(); ++i)
+      std::fill_n(groups.data() + starts[roster[i].part] + field.first_chunks[i], field.chunk_counts[i],
+                  group);
+    group += std::ranges::max(field.chunk_counts) > 0 ? 1 : 0;
+  }
+  return groups;
+}
+
+Buffers encode_spread_pack(std::span<const Record> records, std::vector<RecordHeader> headers) {
+  std::map<uint32_t, PartTable> tables;
+  for (uint32_t i = 0; i < records.size(); ++i) {
+    if (!records[i].header.part) continue;
+    if (Result<PartTable> table = decode_part_table(records[i])) tables.emplace(i, std::move(*table));
+  }
+  const Result<PartSum> sum = sum_parts(tables);
+  // The sum of one part would only repeat its table.
+  const bool has_sum = sum && tables.size() == records.size() && records.size() > 1;
+  const Buffer summed = has_sum ? encode_part_sum(*sum) : Buffer();
+  const PartSum none;
+  const SpreadIndex index{std::move(headers), groups_by_field(records, sum ? *sum : none),
+                          static_cast<uint32_t>(summed.size())};
+  std::vector<Buffers> grouped(std::ranges::max(index.groups) + 1);
+  auto group = index.groups.begin();
+  for (const Record& record : records) {
+    PieceCutter body(record.body);
+    for (const StoredChunk& chunk : record.header.chunks) body.take(chunk.size, grouped[*group++]);
+  }
+  Buffers pieces{wrap(FileKind::kPackIndex, index)};
+  if (has_sum) pieces.push_back(summed);
+  for (Buffers& chunks : grouped) std::ranges::move(chunks, std::back_inserter(pieces));
+  return pieces;
+}
+
+Result<> place_spread_chunks(const SpreadIndex& index, uint64_t start, std::span<PackEntry> entries) {
+  size_t chunks = 0;
+  for (const PackEntry& entry : entries) chunks += entry.header.chunks.size();
+  if (index.groups.size() != chunks || std::ranges::max(index.groups) > chunks)
+    return fail(Code::kCorrupt, "a pack's order does not fit its records");
+  std::vector<uint64_t> next(std::ranges::max(index.groups) + 1);
+  auto group = index.groups.begin();
+  for (const PackEntry& entry : entries) {
+    for (const StoredChunk& chunk : entry.header.chunks) next[*group++] += chunk.size;
+  }
+  uint64_t end = start + index.sum_bytes;
+  for (uint64_t& size : next) size = std::exchange(end, end + size);
+  group = index.groups.begin();
+  for (uint32_t position = 0; position < entries.size(); ++position) {
+    PackEntry& entry = entries[position];
+    SpreadPart spread{position, static_cast<uint32_t>(entries.size()), {start, index.sum_bytes}};
+    spread.chunk_offsets.reserve(entry.header.chunks.size());
+    for (const StoredChunk& chunk : entry.header.chunks) {
+      spread.chunk_offsets.push_back(next[*group]);
+      next[*group++] += chunk.size;
+    }
+    if (!spread.chunk_offsets.empty()) entry.offset = spread.chunk_offsets.front();
+    entry.spread = std::make_shared<const SpreadPart>(std::move(spread));
+  }
+  return {};
+}
+
+bool has_a_part(std::span<const RecordHeader> headers) {
+  return std::ranges::any_of(headers, [](const RecordHeader& header) { return header.part.has_value(); });
+}
+
+}  // namespace
+
+std::vector<FileRange> PackEntry::ranges() const {
+  if (!spread) return {{offset, header.body_size()}};
+  std::vector<FileRange> all(header.chunks.size());
+  for (size_t i = 0; i < all.size(); ++i) all[i] = {spread->chunk_offsets[i], header.chunks[i].size};
+  return all;
+}
+
+Buffers encode_pack(std::span<const Record> records) {
+  PackIndex index;
+  Buffers pieces(1);
+  for (const Record& record : records) {
+    invariant(total_size(record.body) == record.header.body_size(), "a record's body matches its header");
+    index.headers.push_back(record.header);
+    pieces.insert(pieces.end(), record.body.begin(), record.body.end());
+  }
+  if (has_a_part(index.headers)) return encode_spread_pack(records, std::move(index.headers));
+  pieces.front() = wrap(FileKind::kPackIndex, index);
+  return pieces;
+}
+
+Result<std::vector<PackEntry>> decode_pack_index(ByteSpan bytes) {
+  auto index = unwrap<SpreadIndex>(FileKind::kPackIndex, bytes);
+  if (!index) return fail(index.error());
+  const bool is_spread = !index->groups.empty() || has_a_part(index->headers);
+  std::vector<PackEntry> entries;
+  entries.reserve(index->headers.size());
+  const uint64_t start = *envelope_size(FileKind::kPackIndex, bytes);
+  uint64_t offset = start;
+  for (RecordHeader& header : index->headers) {
+    if (auto checked = check_header(header); !checked) return fail(checked.error());
+    entries.push_back({std::move(header), offset});
+    offset += entries.back().header.body_size();
+  }
+  if (!is_spread) return entries;
+  return place_spread_chunks(*index, start, entries).map([&] { return std::move(entries); });
+}
+
+}  // namespace tp

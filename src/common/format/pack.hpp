@@ -1,0 +1,40 @@
+// A pack is an immutable file of records from one step: an envelope with their headers, then their bodies.
+//
+// A pack of parts is laid out by field, so that one request reads all that it has of a field. After the
+// envelope come the sum of its parts (common/format/part_sum.hpp), all their tables, and then the other
+// chunks.
+#pragma once
+
+#include "common/format/record.hpp"
+
+namespace tp {
+
+struct FileRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  [[nodiscard]] uint64_t end() const { return offset + size; }
+  MSGPACK_DEFINE(offset, size)
+};
+
+struct SpreadPart {
+  uint32_t position = 0;  // Among the pack's records.
+  uint32_t parts_in_pack = 0;
+  FileRange sum;  // Empty if the pack has none.
+  std::vector<uint64_t> chunk_offsets;
+};
+
+struct PackEntry {
+  RecordHeader header;
+  uint64_t offset = 0;                       // Of the first chunk, from the start of the file.
+  std::shared_ptr<const SpreadPart> spread;  // Every part has it. Without it the chunks lie end to end.
+
+  // Where the body lies, in its order.
+  [[nodiscard]] std::vector<FileRange> ranges() const;
+};
+
+// The bodies are not copied.
+Buffers encode_pack(std::span<const Record> records);
+// `bytes` starts the file and holds at least its envelope (envelope_size() of FileKind::kPackIndex).
+Result<std::vector<PackEntry>> decode_pack_index(ByteSpan bytes);
+
+}  // namespace tp

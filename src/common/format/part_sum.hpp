@@ -1,0 +1,58 @@
+// What the tables of some parts say, field by field. A pack carries the sum of its parts, so that the helpers
+// that write packs share the work that would otherwise fall to the step's assembler.
+#pragma once
+
+#include "common/format/part.hpp"
+
+namespace tp {
+
+// The sections of one field and level that agree in everything but their boxes.
+struct FieldSum {
+  std::string name;
+  std::string units;
+  ArrayKind kind = ArrayKind::kBoxes;
+  uint32_t level = 0;
+  uint32_t form = 0;    // Position in PartSum::forms.
+  uint32_t roster = 0;  // Position in PartSum::rosters.
+  std::string value;    // Of a scalar or text.
+  double error = 0;     // The largest.
+  Stats stats;
+  // For each entry of the roster, as Section has them.
+  std::vector<uint32_t> first_chunks;
+  std::vector<uint32_t> chunk_counts;
+  MSGPACK_DEFINE(name, units, kind, level, form, roster, value, error, stats, first_chunks, chunk_counts)
+};
+
+struct PartBoxes {
+  uint32_t part = 0;    // Position in the pack.
+  uint32_t layout = 0;  // Position in PartSum::layouts.
+  MSGPACK_DEFINE(part, layout)
+};
+
+struct GivenAttributes {
+  uint32_t part = 0;  // The first that gave just these.
+  StepAttributes attributes;
+  MSGPACK_DEFINE(part, attributes)
+};
+
+struct PartSum {
+  std::vector<FieldSpec> forms;
+  std::vector<std::vector<Box>> layouts;
+  std::vector<std::vector<PartBoxes>> rosters;  // Which parts have a field, and where. None is empty.
+  std::vector<FieldSum> fields;                 // By name, then level.
+  std::vector<GivenAttributes> attributes;
+  MSGPACK_DEFINE(forms, layouts, rosters, fields, attributes)
+};
+
+// `tables` has each part's position in its pack. kCorrupt if statistics are impossible.
+Result<PartSum> sum_parts(const std::map<uint32_t, PartTable>& tables);
+
+Buffer encode_part_sum(const PartSum& sum);
+// `parts` are the pack's headers, in its order. Every position and box in the result is safe to use with
+// them. kCorrupt otherwise.
+Result<PartSum> decode_part_sum(ByteSpan bytes, std::span<const RecordHeader* const> parts);
+
+// Whether an untrusted box has cells, lies in the field, and is no larger than a block.
+bool is_box_of(const FieldSpec& field, const Box& box);
+
+}  // namespace tp

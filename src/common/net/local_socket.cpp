@@ -1,0 +1,100 @@
+#include "common/net/local_socket.hpp"
+
+#include <pthread.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <map>
+#include <mutex>
+
+namespace tp::net {
+namespace {
+
+constexpr int kSendBufferBytes = 2 << 20;  // The kernel lowers it to net.core.wmem_max.
+
+// Makes sockets that a forked child closes. With its copies, an uplink would not see the parent end.
+class ParentsOnly {
+ public:
+  static ParentsOnly& instance() {
+    static auto& sockets = *new ParentsOnly;  // Never destroyed, since an exit handler may connect.
+    return sockets;
+  }
+  int open() {
+    const std::lock_guard lock(mutex_);
+    const int socket = ::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+    if (socket >= 0) inodes_[socket] = inode_of(socket);
+    return socket;
+  }
+
+ private:
+  ParentsOnly() {
+    const auto close_all = [] {
+      for (const auto& [socket, inode] : instance().inodes_) {
+        if (inode_of(socket) == inode) ::close(socket);  // Or else its number has been used again.
+      }
+      instance().mutex_.unlock();
+    };
+    if (::pthread_atfork([] { instance().mutex_.lock(); }, [] { instance().mutex_.unlock(); }, close_all) !=
+        0)
+      throw std::bad_alloc();
+  }
+  static ino_t inode_of(int socket) {
+    struct stat status {};
+    return ::fstat(socket, &status) == 0 && S_ISSOCK(status.st_mode) ? status.st_ino : 0;
+  }
+
+  std::mutex mutex_;
+  std::map<int, ino_t> inodes_;
+};
+
+// As the library loads: a fork in the midst of a first use would leave the child waiting for ever.
+[[gnu::constructor]] void prepare() { (void)ParentsOnly::instance(); }
+
+template <class Use>
+int open_local(const Address& address, Use use) {
+  sockaddr_un name{.sun_family = AF_UNIX};
+  const size_t size = address.copy(&name.sun_path[1], sizeof name.sun_path - 1, 1);
+  const int socket = ParentsOnly::instance().open();
+  if (socket < 0) return socket;
+  ::setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof kSendBufferBytes);
+  if (use(socket, reinterpret_cast<const sockaddr*>(&name), offsetof(sockaddr_un, sun_path) + 1 + size))
+    return socket;
+  const int error = errno;
+  ::close(socket);
+  errno = error;
+  return -1;
+}
+
+}  // namespace
+
+int listen_local(const Address& address) {
+  return open_local(address, [](int socket, const sockaddr* name, socklen_t size) {
+    return ::bind(socket, name, size) == 0 && ::listen(socket, SOMAXCONN) == 0;
+  });
+}
+
+int connect_local(const Address& address) {
+  return open_local(address, [](int socket, const sockaddr* name, socklen_t size) {
+    return ::connect(socket, name, size) == 0;
+  });
+}
+
+bool peer_is_this_user(int socket) {
+  int family = 0;
+  socklen_t size = sizeof family;
+  if (::getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &family, &size) == 0 && family != AF_UNIX) return true;
+  return peer_process(socket).has_value();
+}
+
+std::optional<pid_t> peer_process(int socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.uid != ::geteuid())
+    return std::nullopt;
+  return peer.pid;
+}
+
+}  // namespace tp::net

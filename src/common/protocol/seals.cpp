@@ -1,0 +1,66 @@
+#include "common/protocol/seals.hpp"
+
+#include <sodium.h>
+
+#include <set>
+
+namespace tp {
+
+// SipHash-2-4. A forger would have to try its 64 bits one call at a time.
+template <class... Fields>
+uint64_t Seals::seal(uint16_t type, const Fields&... fields) const {
+  const std::string text = serialize(std::tie(type, fields...));
+  std::array<unsigned char, crypto_shorthash_BYTES> code{};
+  crypto_shorthash(code.data(), reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+                   key_.data());
+  return std::bit_cast<uint64_t>(code);
+}
+
+Receipt Seals::receipt(const StepName& step, const RecordKey& key, Incarnation holder, uint64_t disk,
+                       uint32_t failures) const {
+  return {holder, disk, seal(OfferPiece::kType, step, key, holder, disk, failures), failures};
+}
+
+bool Seals::is_genuine(const StepName& step, const RecordKey& key, const Receipt& shown) const {
+  return shown.seal == receipt(step, key, shown.holder, shown.disk, shown.failures).seal;
+}
+
+Result<Holders> Seals::holders_of(const StepName& step, const RecordKey& key, const Receipts& receipts,
+                                  uint32_t failures) const {
+  if (receipts.size() > kMaxHolders)
+    return fail(Code::kInvalid, "a block has at most {} receipts", kMaxHolders);
+  Holders holders;
+  std::set<uint64_t> disks;
+  for (const Receipt& shown : receipts) {
+    if (!is_genuine(step, key, shown) || !disks.insert(shown.disk).second)
+      return fail(Code::kInvalid, "the receipts do not show copies of the block on different disks");
+    holders.push_back(shown.holder);
+    failures = std::max(failures, shown.failures);
+  }
+  if (disks.size() <= failures)
+    return fail(Code::kNotFound, "the receipts do not show {} copies", failures + 1);
+  return holders;
+}
+
+Staged Seals::staged(const StepName& step, Slot slot, const Binding& binding, Holders holders) const {
+  const uint64_t code = seal(PrepareBlocks::kType, step, slot, binding, holders);
+  return {binding, std::move(holders), code};
+}
+
+bool Seals::is_genuine(const StepName& step, const RecordKey& key, const Staged& staged) const {
+  return staged.binding->digest == key.digest &&
+         staged.seal == seal(PrepareBlocks::kType, step, key.slot, *staged.binding, staged.holders);
+}
+
+Result<> Seals::check_earlier_parts(const Record& record) const {
+  const RecordHeader& header = record.header;
+  for (uint32_t n = 0; header.part && n < header.part->earlier.size(); ++n) {
+    const EarlierPart& part = header.part->earlier[n];
+    const Staged shown{binding_of_part(part.digest), holders_in(part), part.seal};
+    if (!is_genuine({record.run, header.step}, {part_slot(header.slot, n), part.digest}, shown))
+      return fail(Code::kInvalid, "writer {} ends a step whose part {} is not staged", header.slot, n);
+  }
+  return {};
+}
+
+}  // namespace tp

@@ -1,0 +1,150 @@
+#include "common/store/ballast.hpp"
+
+#include <random>
+
+#include "common/format/layout.hpp"
+#include "common/store/forwarding_store.hpp"
+
+namespace tp {
+namespace {
+
+constexpr const char* kBallastFolder = ".ballast";
+constexpr std::string_view kControlPiece = "control-";
+// Several, since others on the file system may take the room of each as soon as it goes.
+constexpr int kControlPieces = 8;
+constexpr uint64_t kLeastPieceBytes = uint64_t{64} << 10;
+constexpr uint64_t kMostPieceBytes = uint64_t{64} << 20;
+constexpr uint64_t kNoiseBytes = uint64_t{1} << 20;
+constexpr uint64_t kShardSkewBytes = uint64_t{96}
+                                     << 20;  // Two packs may fall on a shard, however many there are.
+constexpr int kMostSpendings = 4;            // For one write.
+
+std::string piece_key(std::string_view name) { return fmt::format("{}/{}", kBallastFolder, name); }
+
+// Random, and repeated only at odd distances, for stores that compress or deduplicate.
+Result<> put_piece(Store& shard, std::string_view name, uint64_t bytes, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const uint64_t stretch = std::min(bytes, kNoiseBytes);
+  std::vector<uint64_t> words(2 * stretch / sizeof(uint64_t));
+  std::ranges::generate(words, std::ref(random));
+  const Buffer noise = Buffer::copy_of(std::as_bytes(std::span(words)));
+  Buffers contents;
+  for (uint64_t done = 0; done < bytes; done += stretch)
+    contents.push_back(noise.slice(random() % stretch, stretch));
+  return shard.put(piece_key(name), contents);
+}
+
+bool lacks_piece(const std::vector<StoreEntry>& pieces, const std::string& name) {
+  return std::ranges::find(pieces, name, &StoreEntry::name) == pieces.end();
+}
+
+// Each name has one size, and a larger ballast has all the pieces of a smaller one.
+Result<bool> grow_in_shard(Store& shard, uint64_t bytes, uint64_t seed) {
+  const Result<std::vector<StoreEntry>> pieces = shard.list(kBallastFolder);
+  if (!pieces) return fail(pieces.error());
+  std::vector<std::pair<std::string, uint64_t>> missing;
+  for (uint64_t index = 0, size = kLeastPieceBytes, sum = 0; sum < bytes; ++index) {
+    if (std::string name = fmt::format("steps-{}", index); lacks_piece(*pieces, name))
+      missing.emplace_back(std::move(name), size);
+    sum += size;
+    if (index % 2 == 1) size = std::min(2 * size, kMostPieceBytes);
+  }
+  if (missing.empty()) return true;
+  const auto& [name, size] = missing[seed % missing.size()];
+  return put_piece(shard, name, size, seed).map([] { return false; });
+}
+
+// The smallest pieces first. False if there was none.
+Result<bool> spend_ballast(Store& shard, uint64_t bytes) {
+  Result<std::vector<StoreEntry>> pieces = shard.list(kBallastFolder);
+  if (!pieces) return fail(pieces.error());
+  std::erase_if(*pieces, [](const StoreEntry& piece) { return !piece.is_file_ending(""); });
+  std::ranges::stable_sort(*pieces, {}, &StoreEntry::size);
+  uint64_t freed = 0;
+  for (auto piece = pieces->begin(); piece != pieces->end() && freed <= bytes; freed += piece++->size) {
+    if (const Result<> removed = shard.remove(piece_key(piece->name)); !removed) return fail(removed.error());
+  }
+  return !pieces->empty();
+}
+
+class BallastedStore final : public ForwardingStore {
+ public:
+  explicit BallastedStore(std::unique_ptr<Store> shard) : shard_(std::move(shard)) {}
+
+  Result<> put(const std::string& key, const Buffers& contents) override {
+    return with_room(key, contents, [&] { return shard_->put(key, contents); });
+  }
+  Result<bool> create(const std::string& key, const Buffers& contents) override {
+    return with_room(key, contents, [&] { return shard_->create(key, contents); });
+  }
+  Result<bool> create_under(const std::string& head, const std::string& key,
+                            const Buffers& contents) override {
+    return with_room(key, contents, [&] { return shard_->create_under(head, key, contents); });
+  }
+  Result<std::optional<Buffer>> agree(const std::string& key, const Buffer& mine) override {
+    return with_room(key, {mine}, [&] { return shard_->agree(key, mine); });
+  }
+  std::vector<Store*> parts() override { return {this}; }
+
+ private:
+  [[nodiscard]] Result<Store*> target() const override { return shard_.get(); }
+
+  template <class Write>
+  std::invoke_result_t<Write> with_room(const std::string& key, const Buffers& contents, const Write& write) {
+    for (int spendings = 0;; ++spendings) {
+      auto written = write();
+      if (written || written.error().code != Code::kNoSpace || spendings == kMostSpendings) return written;
+      const bool is_control = !key.ends_with(layout::kPackSuffix) && !key.ends_with(layout::kStripeSuffix) &&
+                              !key.starts_with(kBallastFolder) && key != kRoomProbe;
+      if (!is_control || !spend_ballast(*shard_, total_size(contents)).value_or(false)) return written;
+    }
+  }
+
+  std::unique_ptr<Store> shard_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> spending_ballast(std::unique_ptr<Store> shard) {
+  return std::make_unique<BallastedStore>(std::move(shard));
+}
+
+Result<> restore_control_ballast(Store& store) {
+  Result<> outcome;
+  for (Store* shard : store.parts()) {
+    const Result<std::vector<StoreEntry>> pieces = shard->list(kBallastFolder);
+    Result<> restored = pieces.map([](const auto& /*pieces*/) {});
+    for (int index = 0; restored && index < kControlPieces; ++index) {
+      const std::string name = fmt::format("{}{}", kControlPiece, index);
+      if (lacks_piece(*pieces, name)) restored = put_piece(*shard, name, kLeastPieceBytes, index);
+    }
+    if (outcome) outcome = restored;
+  }
+  return outcome;
+}
+
+Result<bool> grow_step_ballast(Store& store, uint64_t bytes, uint64_t seed) {
+  const std::vector<Store*> shards = store.parts();
+  const uint64_t share = std::min(bytes, bytes / shards.size() + kShardSkewBytes);
+  bool is_whole = true;
+  for (Store* shard : shards) {
+    const Result<bool> had_enough = grow_in_shard(*shard, share, seed);
+    if (!had_enough) return had_enough;
+    is_whole = is_whole && *had_enough;
+  }
+  return is_whole;
+}
+
+Result<> drop_step_ballast(Store& store) {
+  for (Store* shard : store.parts()) {
+    const Result<std::vector<StoreEntry>> pieces = shard->list(kBallastFolder);
+    if (!pieces) return fail(pieces.error());
+    for (const StoreEntry& piece : *pieces) {
+      if (piece.name.starts_with(kControlPiece)) continue;
+      if (Result<> removed = shard->remove(piece_key(piece.name)); !removed) return removed;
+    }
+  }
+  return {};
+}
+
+}  // namespace tp

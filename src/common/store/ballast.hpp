@@ -1,0 +1,24 @@
+// A store cannot be asked how much room it has, nor to keep any. So each shard holds ballast: files of random
+// bytes that anybody may delete, and that make room when they go. These calls block.
+#pragma once
+
+#include "common/store/store.hpp"
+
+namespace tp {
+
+// The same store, in which a control file that finds no space takes it from the ballast. That is every file
+// but packs, stripes and kRoomProbe. `shard` must have no parts.
+std::unique_ptr<Store> spending_ballast(std::unique_ptr<Store> shard);
+
+// A write of this key shows whether the store has room beside its ballast.
+constexpr const char* kRoomProbe = ".probe";
+
+// Puts back what is missing of the half MiB on each shard that only control files may take.
+Result<> restore_control_ballast(Store& store);
+
+// True if the ballast for steps has at least so many bytes. Otherwise it adds one piece. Callers that do so
+// together share the work, if each has a `seed` of its own, and never add more than one of them would.
+Result<bool> grow_step_ballast(Store& store, uint64_t bytes, uint64_t seed);
+Result<> drop_step_ballast(Store& store);
+
+}  // namespace tp

@@ -1,0 +1,85 @@
+#include "common/store/deletions.hpp"
+
+#include <set>
+
+#include "common/format/layout.hpp"
+
+namespace tp {
+namespace {
+
+Result<std::set<StepIndex>> steps_with_a_folder(Store& store, const RunId& run) {
+  return store.list(layout::steps_folder(run)).map([](const std::vector<StoreEntry>& folders) {
+    std::set<StepIndex> steps;
+    for (const StoreEntry& folder : folders) {
+      if (const auto step = layout::number_in(folder.name)) steps.insert(*step);
+    }
+    return steps;
+  });
+}
+
+Result<bool> has_files(Store& store, const RunId& run, StepIndex step) {
+  return store.list(layout::step_folder(run, step)).map([](const std::vector<StoreEntry>& files) {
+    return std::ranges::any_of(files, [](const StoreEntry& file) { return file.is_file_ending(""); });
+  });
+}
+
+}  // namespace
+
+bool Marks::cover(StepIndex step) const {
+  return std::ranges::any_of(deleted, [&](const StepRange& mark) { return mark.has(step); });
+}
+
+Result<Marks> read_marks(Store& store, const RunId& run) {
+  const std::string folder = layout::run_folder(run);
+  return store.list(folder).map([&](const std::vector<StoreEntry>& files) {
+    Marks marks;
+    for (const StoreEntry& file : files) {
+      if (folder + '/' + file.name == layout::intact(run)) marks.has_intact = true;
+      if (!file.name.starts_with(layout::kDeletionPrefix)) continue;
+      const std::string range = file.name.substr(layout::kDeletionPrefix.size());
+      const size_t dash = range.find('-');
+      const auto from = layout::number_in(range.substr(0, dash));
+      const auto to = layout::number_in(range.substr(dash + 1));
+      if (from && to && !file.is_folder) marks.deleted.push_back({*from, *to});
+    }
+    return marks;
+  });
+}
+
+Result<> mark_deleted(Store& store, const RunId& run, const StepRange& steps) {
+  const Result<Marks> older = read_marks(store, run);
+  if (!older) return fail(older.error());
+  StepRange all = steps;
+  for (const StepRange& mark : older->deleted) {
+    if (mark.from <= steps.to && steps.from <= mark.to)
+      all = {std::min(all.from, mark.from), std::max(all.to, mark.to)};
+  }
+  Result<> done = store.put(layout::deletion(run, all.from, all.to), {});
+  for (const StepRange& mark : older->deleted) {
+    if (done && all.from <= mark.from && mark.to <= all.to && mark.to - mark.from < all.to - all.from)
+      done = store.remove(layout::deletion(run, mark.from, mark.to));
+  }
+  return done;
+}
+
+Result<std::vector<StepIndex>> deleted_among(Store& store, const RunId& run,
+                                             std::span<const StepIndex> emptied) {
+  std::vector<StepIndex> deleted;
+  if (emptied.empty()) return deleted;
+  const Result<Marks> marks = read_marks(store, run);
+  if (!marks) return fail(marks.error());
+  std::vector<StepIndex> unmarked;
+  for (const StepIndex step : emptied) (marks->cover(step) ? deleted : unmarked).push_back(step);
+  // One listing of the run spares one for each step.
+  const Result<std::set<StepIndex>> doubtful =
+      unmarked.size() > 1 ? steps_with_a_folder(store, run) : std::set(unmarked.begin(), unmarked.end());
+  if (!doubtful) return fail(doubtful.error());
+  for (const StepIndex step : unmarked) {
+    const Result<bool> damaged = doubtful->contains(step) ? has_files(store, run, step) : false;
+    if (!damaged) return fail(damaged.error());
+    if (!*damaged) deleted.push_back(step);
+  }
+  return deleted;
+}
+
+}  // namespace tp

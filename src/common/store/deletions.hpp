@@ -1,0 +1,35 @@
+// What proves that a published step was deleted, and not damaged. No one empty or absent file does. Every
+// call blocks.
+//
+// A deleted step has a mark, and then an empty manifest, so that it is never published again. The mark counts
+// whatever becomes of the manifest. Earlier versions wrote no mark, but left none of the step's files.
+#pragma once
+
+#include "common/format/declaration.hpp"
+#include "common/store/store.hpp"
+
+namespace tp {
+
+// The indexes from `from` to just below `to`.
+struct StepRange {
+  StepIndex from = 0;
+  StepIndex to = 0;
+  [[nodiscard]] bool has(StepIndex step) const { return from <= step && step < to; }
+};
+
+// The new mark takes the place of those that it meets, so that deleting step after step leaves only one.
+Result<> mark_deleted(Store& store, const RunId& run, const StepRange& steps);
+
+// What one listing of a run's folder shows.
+struct Marks {
+  std::vector<StepRange> deleted;
+  bool has_intact = false;  // A listing can miss a file, so false proves nothing.
+  [[nodiscard]] bool cover(StepIndex step) const;
+};
+Result<Marks> read_marks(Store& store, const RunId& run);
+
+// Those of the steps with an empty manifest that were deleted. The manifests of the others are damaged.
+Result<std::vector<StepIndex>> deleted_among(Store& store, const RunId& run,
+                                             std::span<const StepIndex> emptied);
+
+}  // namespace tp

@@ -1,0 +1,88 @@
+#include "common/store/durable_folders.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "common/store/keys.hpp"
+#include "common/store/posix_access.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kMaxOpenFolders = 256;
+
+SystemResult<Descriptor> open_or_make(const Descriptor& root, const std::string& key) {
+  auto found = open_folder(root, key);
+  if (found || !is_absent(found.error()) || key.empty()) return found;
+  std::string folder;
+  for (const std::string_view part : split(key, '/')) {
+    const SystemResult<mode_t> mode = mode_for_folder(root, folder.append(part));
+    if (!mode) return tl::unexpected(mode.error());
+    folder.push_back('/');
+    if (::mkdirat(root.number(), folder.c_str(), *mode) < 0 && errno != EEXIST) return last_error();
+  }
+  return open_folder(root, key);
+}
+
+SystemResult<> sync_ancestors(const Descriptor& folder) {
+  const auto parent = open_folder(folder, "..");
+  // A folder such as /home may let us pass through it but not open it.
+  if (!parent && parent.error() == std::errc::permission_denied) return {};
+  if (!parent) return tl::unexpected(parent.error());
+  const auto own = identity_of(folder, "");
+  const auto parents = identity_of(*parent, "");
+  if (!own || !parents) return tl::unexpected(own ? parents.error() : own.error());
+  if (*own == *parents) return {};
+  return sync_folder(*parent).and_then([&] { return sync_ancestors(*parent); });
+}
+
+}  // namespace
+
+SystemResult<DurableFolders::Folder> DurableFolders::open(const Descriptor& root, const std::string& key) {
+  if (Folder known = find(root, key)) return known;
+  auto folder = open_or_make(root, key);
+  if (!folder) return tl::unexpected(folder.error());
+  // Only now: a parent cannot be removed and made anew while this folder is in it.
+  const auto sync_parent = [](const Folder& parent) { return sync_folder(*parent); };
+  const auto synced =
+      key.empty() ? sync_ancestors(*folder) : open(root, folder_of(key)).and_then(sync_parent);
+  // A second sync would prove nothing, so a folder that is still empty is made anew.
+  if (!synced && !key.empty()) ::unlinkat(root.number(), key.c_str(), AT_REMOVEDIR);
+  if (!synced) return tl::unexpected(synced.error());
+  return remember(key, std::move(*folder));
+}
+
+void DurableFolders::forget(const std::string& key) {
+  const std::lock_guard lock(mutex_);
+  known_.erase(key);
+}
+
+DurableFolders::Folder DurableFolders::find(const Descriptor& root, const std::string& key) {
+  Known known;
+  {
+    const std::lock_guard lock(mutex_);
+    if (const auto found = known_.find(key); found != known_.end()) known = found->second;
+  }
+  return known.folder && identity_of(root, key) == known.identity ? known.folder : nullptr;
+}
+
+SystemResult<DurableFolders::Folder> DurableFolders::remember(const std::string& key, Descriptor folder) {
+  const auto identity = identity_of(folder, "");
+  if (!identity) return tl::unexpected(identity.error());
+  const Known known{std::make_shared<const Descriptor>(std::move(folder)), *identity};
+  const std::lock_guard lock(mutex_);
+  if (known_.size() >= kMaxOpenFolders) known_.clear();
+  known_[key] = known;
+  return known.folder;
+}
+
+SystemResult<Descriptor> make_durable_folder(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) return tl::unexpected(error);
+  auto folder = Descriptor::open(AT_FDCWD, path, O_RDONLY | O_DIRECTORY);
+  if (auto synced = folder.and_then(sync_ancestors); !synced) return tl::unexpected(synced.error());
+  return folder;
+}
+
+}  // namespace tp

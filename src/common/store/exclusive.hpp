@@ -1,0 +1,11 @@
+#pragma once
+
+#include "common/store/store.hpp"
+
+namespace tp {
+
+// Races two creates of one key on each part of the store, so many times. kInvalid if both win. Any number of
+// processes may check at once.
+Result<> check_exclusive_create(Store& store, int races = 1);
+
+}  // namespace tp

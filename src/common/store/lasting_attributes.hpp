@@ -1,0 +1,50 @@
+// An attribute that comes with a whole step holds until a later step gives another value. A step that changes
+// any leaves a file of its changes outside its own folder, where deleting steps does not reach. Every call
+// blocks.
+#pragma once
+
+#include "common/format/part.hpp"
+#include "common/store/store.hpp"
+
+namespace tp {
+
+struct AttributeChanges {
+  // The steps whose changes lie under these, ascending. There are few. The first may name further ones.
+  std::vector<StepIndex> earlier;
+  StepAttributes attributes;
+  MSGPACK_DEFINE(earlier, attributes)
+};
+
+// kCorrupt unless they can be those of this step.
+Result<AttributeChanges> decode_attribute_changes(StepIndex step, ByteSpan bytes);
+
+// Stores those that differ from what holds so far. The step before must be published, and this one not yet.
+Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const StepAttributes& given);
+
+// Thread-safe. It remembers the files that it read last, since the next step mostly needs the same.
+class AttributeHistory {
+ public:
+  AttributeHistory(Store& store, RunId run) : store_(store), run_(std::move(run)) {}
+
+  using Layers = std::map<StepIndex, std::shared_ptr<const AttributeChanges>>;
+  struct Stack {
+    Layers layers;
+    std::optional<std::pair<StepIndex, Error>> damage;  // The layer under those, if it cannot be read.
+  };
+  // The changes that make up the attributes of a published step.
+  Result<Stack> stack_at(StepIndex step);
+  Result<StepAttributes> at(StepIndex step);
+
+ private:
+  Result<std::optional<StepIndex>> last_change(StepIndex step, Layers& read);
+  Result<> load(StepIndex step, Layers& layers);
+
+  Store& store_;
+  RunId run_;
+  // Guarded by fork_lock().
+  Layers recent_;
+  std::vector<StepIndex> changes_;  // All of the steps before `listed_`.
+  StepIndex listed_ = 0;
+};
+
+}  // namespace tp

@@ -1,0 +1,166 @@
+#include "common/store/owners.hpp"
+
+#include "common/format/layout.hpp"
+#include "common/store/accounts.hpp"
+#include "common/store/marks.hpp"
+#include "common/store/results.hpp"
+#include "common/store/store_root.hpp"
+
+namespace tp {
+namespace {
+
+// A shard that is a folder.
+struct FolderShard {
+  Store* store = nullptr;
+  Descriptor root;
+  std::string path;  // Of the simulation's folder.
+  bool is_marked = false;
+};
+using FolderShards = std::vector<FolderShard>;
+
+Result<FolderShards> folder_shards(Store& store, const std::string& folder) {
+  FolderShards shards;
+  for (Store* part : store.parts()) {
+    const Result<StoreRoot*> root = part->root();
+    if (!root) return fail(root.error());
+    if (*root == nullptr) continue;
+    Result<Descriptor> opened = (*root)->open_to_write();
+    if (!opened) return fail(opened.error());
+    const std::string path = (*root)->path() / folder;
+    const SystemResult<bool> is_marked = is_marked_private(*opened, folder);
+    if (!is_marked)
+      return fail(Code::kUnavailable, "cannot tell whether {} is private: {}", path,
+                  is_marked.error().message());
+    shards.push_back({part, std::move(*opened), path, *is_marked});
+  }
+  return shards;
+}
+
+Result<> set_private_marks(FolderShards& shards, const std::string& name, bool wanted) {
+  for (FolderShard& shard : shards) {
+    if (std::exchange(shard.is_marked, wanted) == wanted) continue;
+    Result<> done = wanted ? shard.store->put(private_mark(layout::name_folder(name)), {})
+                           : remove_mark(*shard.store, kPrivateMarks, name);
+    if (!done) return done;
+  }
+  return {};
+}
+
+Result<> admit_on(const FolderShard& shard, const std::string& folder, const Admitted& admitted,
+                  ShutOut& shut_out) {
+  // A folder goes with its last file, and its access list with it.
+  const std::string keeper = folder + "/.keep";
+  const auto keep = [&] {
+    return identity_of(shard.root, keeper) ? Result<>() : shard.store->put(keeper, {});
+  };
+  // In a folder that was there before its mark, and so is open, that file must not pass for finished work.
+  if (Result<> made = admits_anyone(shard.root, folder) ? Result<>() : keep(); !made) return made;
+  const SystemResult<> set = admit_only(shard.root, folder, admitted);
+  if (set) return keep();
+  const std::string why =
+      set.error().value() == EOPNOTSUPP ? "its file system has no POSIX access lists" : set.error().message();
+  if (admits_anyone(shard.root, folder))
+    return fail(Code::kUnavailable, "cannot set who may read {}: {}", shard.path, why);
+  shut_out.insert(fmt::format("Only the operator can read {}: {}", shard.path, why));
+  return keep();
+}
+
+Result<ShutOut> admit_readers(const FolderShards& shards, const std::string& name, const std::string& owner,
+                              const std::set<std::string>& readers) {
+  Admitted admitted;
+  ShutOut shut_out;
+  const auto note = [&](std::string_view who, const Result<>& added) {
+    if (!added)
+      shut_out.insert(fmt::format("{} of '{}' cannot read it: {}", who, name, added.error().message));
+  };
+  note("The owner", add_user_account(owner, admitted));
+  for (const std::string& reader : readers) note("A reader", add_account(reader, admitted));
+  for (const FolderShard& shard : shards) {
+    if (const Result<> done = admit_on(shard, layout::name_folder(name), admitted, shut_out); !done)
+      return fail(done.error());
+  }
+  return shut_out;
+}
+
+}  // namespace
+
+Result<std::string> read_owner(Store& store, const std::string& name) {
+  return store.read_all(layout::owner(name)).and_then([](const Buffer& bytes) {
+    return unwrap<std::string>(FileKind::kOwner, bytes.span());
+  });
+}
+
+Result<Ownership> take_name(Store& store, const std::string& name, const std::string& user) {
+  const std::string folder = layout::name_folder(name);
+  Result<FolderShards> shards = folder_shards(store, folder);
+  if (!shards) return fail(shards.error());
+  const bool is_users = !user.empty();
+  if (std::ranges::count(*shards, !is_users, &FolderShard::is_marked) > 0) {
+    const Result<> marked = has_file(store, layout::owner(name)).and_then([&](bool is_taken) {
+      return is_taken ? Result<>() : set_private_marks(*shards, name, is_users);
+    });
+    if (!marked) return fail(marked.error());
+  }
+  const Result<std::string> owner = first_of(store, layout::owner(name), FileKind::kOwner, user);
+  if (!owner) return fail(owner.error());
+  if (owner->empty() || shards->empty()) return Ownership{*owner};
+  // Whoever took the name may still be on the way to this point, or have died on it.
+  const auto is_unfinished = [&](const FolderShard& shard) {
+    return is_marked_private(shard.root, folder).value_or(true) &&
+           !(admits_anyone(shard.root, folder) && identity_of(shard.root, folder + "/.keep"));
+  };
+  if (std::ranges::none_of(*shards, is_unfinished)) return Ownership{*owner};
+  return make_private(store, name, *owner).map([&](ShutOut&& shut_out) {
+    return Ownership{*owner, std::move(shut_out)};
+  });
+}
+
+std::string readers_of_simulation(const std::string& name) { return layout::name_folder(name) + "/.readers"; }
+
+std::string readers_of_user(const std::string& user) { return ".readers/" + layout::escape(user); }
+
+std::string source_of_windows(const std::string& name) {
+  return is_name_of_windows(name) && name.rfind('.') > 0 ? name.substr(0, name.rfind('.')) : name;
+}
+
+Result<std::set<std::string>> named_readers(Store& store, const std::string& name, const std::string& owner) {
+  std::vector<std::string> folders{readers_of_simulation(name), readers_of_user(owner)};
+  if (const std::string source = source_of_windows(name); source != name) {
+    const Result<std::string> sources = read_owner(store, source);
+    if (!sources && !is_damage(sources.error())) return fail(sources.error());
+    if (sources == owner) folders.push_back(readers_of_simulation(source));
+  }
+  std::set<std::string> readers;
+  for (const std::string& folder : folders) {
+    Result<std::set<std::string>> more = read_marks(store, folder);
+    if (!more) return more;
+    readers.merge(*more);
+  }
+  return readers;
+}
+
+Result<bool> is_private(Store& store, const std::string& name) {
+  return folder_shards(store, layout::name_folder(name)).map([](const FolderShards& shards) {
+    return std::ranges::any_of(shards, &FolderShard::is_marked);
+  });
+}
+
+// Of calls that race, the last to set a list then finds that it was the newest, or sets it again.
+Result<ShutOut> make_private(Store& store, const std::string& name, const std::string& owner) {
+  constexpr int kMostRounds = 100;
+  Result<FolderShards> shards = folder_shards(store, layout::name_folder(name));
+  if (!shards) return fail(shards.error());
+  if (const Result<> marked = set_private_marks(*shards, name, true); !marked) return fail(marked.error());
+  std::optional<std::set<std::string>> admitted;
+  Result<ShutOut> shut_out;
+  for (int round = 0; round < kMostRounds; ++round) {
+    const Result<std::set<std::string>> readers = named_readers(store, name, owner);
+    if (!readers) return fail(readers.error());
+    if (std::exchange(admitted, *readers) == *readers) return shut_out;
+    shut_out = admit_readers(*shards, name, owner, *readers);
+    if (!shut_out) return shut_out;
+  }
+  return fail(Code::kUnavailable, "the readers of '{}' keep changing", name);
+}
+
+}  // namespace tp

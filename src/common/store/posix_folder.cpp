@@ -1,0 +1,140 @@
+#include "common/store/posix_folder.hpp"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include "common/store/keys.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kListingBytes = size_t{32} << 10;
+// After a failed sync, a later one may succeed with the failed pages still missing. So this subfolder names
+// the files that must be written again. It need not be durable: it matters only while the cache lasts.
+constexpr const char* kUnsynced = ".unsynced";
+
+struct NoHardLinks : std::error_category {
+  [[nodiscard]] const char* name() const noexcept override { return "link"; }
+  [[nodiscard]] std::string message(int /*number*/) const override {
+    return "its file system refuses a hard link, which a folder store needs to create a file exclusively";
+  }
+};
+
+// True if `name` is now the temporary file.
+SystemResult<bool> link_exclusively(int folder, const std::string& temporary, const std::string& name) {
+  static const NoHardLinks kNoHardLinks;  // First, since waiting for another thread to make it sets errno.
+  if (::linkat(folder, temporary.c_str(), folder, name.c_str(), 0) == 0) return true;
+  // The file is this process's own, so it is the file system that forbids a link.
+  if (errno == EPERM || errno == ENOSYS || errno == EOPNOTSUPP)
+    return tl::unexpected(std::error_code(errno, kNoHardLinks));
+  if (errno != EEXIST) return last_error();
+  // NFS repeats a request whose reply was lost, so the winner too can get EEXIST.
+  struct stat status {};
+  return ::fstatat(folder, temporary.c_str(), &status, 0) == 0 && status.st_nlink > 1;
+}
+
+SystemResult<> check_room(const Descriptor& folder, uint64_t bytes, uint64_t leaves_free) {
+  const std::optional<StoreSpace> space = leaves_free > 0 ? space_of(folder) : std::nullopt;
+  if (!space || space->free_bytes >= bytes + std::min(leaves_free, last_part_of(space->total_bytes)))
+    return {};
+  return tl::unexpected(std::error_code(ENOSPC, std::generic_category()));
+}
+
+// The second look at the room shows what others have written meanwhile.
+SystemResult<> write_temporary(const Descriptor& folder, const std::string& name, const Buffers& contents,
+                               uint64_t leaves_free) {
+  if (auto room = check_room(folder, total_size(contents), leaves_free); !room) return room;
+  const auto file = Descriptor::open(folder.number(), name, O_RDWR | O_CREAT | O_EXCL);
+  if (!file) return tl::unexpected(file.error());
+  return write_durably(*file, contents).and_then([&] { return check_room(folder, 0, leaves_free); });
+}
+
+void note_unsynced(int folder, const std::string& name) {
+  ::mkdirat(folder, kUnsynced, ACCESSPERMS);
+  std::ignore = Descriptor::open(folder, fmt::format("{}/{}", kUnsynced, name), O_WRONLY | O_CREAT);
+}
+
+SystemResult<> write_again(const Descriptor& folder, const std::string& name) {
+  const auto bytes = Descriptor::open(folder.number(), name, O_RDONLY).and_then([](const Descriptor& file) {
+    return read_range(file, 0, UINT64_MAX);
+  });
+  if (!bytes) return is_absent(bytes.error()) ? SystemResult<>() : tl::unexpected(bytes.error());
+  return write_file(folder, name, {*bytes}, IfPresent::kReplace).map([](bool) {});
+}
+
+}  // namespace
+
+SystemResult<Descriptor> open_folder(const Descriptor& folder, const std::string& path) {
+  return Descriptor::open(folder.number(), path.empty() ? "." : path, O_RDONLY | O_DIRECTORY);
+}
+
+SystemResult<FileIdentity> identity_of(const Descriptor& folder, const std::string& path) {
+  struct stat status {};
+  if (::fstatat(folder.number(), path.c_str(), &status, AT_EMPTY_PATH) < 0) return last_error();
+  return FileIdentity{status.st_dev, status.st_ino};
+}
+
+SystemResult<> sync_folder(const Descriptor& folder) {
+  if (::fsync(folder.number()) < 0 && errno != EINVAL) return last_error();
+  return {};
+}
+
+SystemResult<> sync_files(const Descriptor& folder) {
+  if (auto synced = sync_folder(folder); !synced) return synced;
+  const auto unsynced = open_folder(folder, kUnsynced);
+  const auto names = unsynced.and_then(read_names);
+  if (!names) return is_absent(names.error()) ? SystemResult<>() : tl::unexpected(names.error());
+  for (const std::string& name : *names) {
+    if (auto written = write_again(folder, name); !written) return written;
+    ::unlinkat(unsynced->number(), name.c_str(), 0);
+  }
+  ::unlinkat(folder.number(), kUnsynced, AT_REMOVEDIR);
+  return {};
+}
+
+SystemResult<> sync_for_reader(const Descriptor& folder, const std::string& path) {
+  const auto synced = open_folder(folder, path).and_then(sync_folder);
+  const bool may_not = !synced && (synced.error().value() == EACCES || synced.error().value() == EROFS);
+  return may_not ? SystemResult<>() : synced;
+}
+
+SystemResult<std::vector<std::string>> read_names(const Descriptor& folder) {
+  std::vector<std::string> names;
+  std::vector<char> records(kListingBytes);
+  while (true) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::getdents64(folder.number(), records.data(), records.size()));
+    if (size < 0) return last_error();
+    if (size == 0) return names;
+    for (ssize_t at = 0; at < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(&records[at]);
+      const std::string_view name = entry->d_name;
+      if (name != "." && name != "..") names.emplace_back(name);
+      at += entry->d_reclen;
+    }
+  }
+}
+
+std::optional<StoreSpace> space_of(const Descriptor& folder) {
+  struct statvfs space {};
+  if (::fstatvfs(folder.number(), &space) != 0 || space.f_blocks == 0) return std::nullopt;
+  return StoreSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
+}
+
+SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
+                              IfPresent if_present, uint64_t leaves_free) {
+  const int at = folder.number();
+  const std::string temporary = ".tmp-" + random_name();
+  const auto named = write_temporary(folder, temporary, contents, leaves_free).and_then([&] {
+    if (if_present == IfPresent::kKeep) return link_exclusively(at, temporary, name);
+    return outcome_of(::renameat(at, temporary.c_str(), at, name.c_str())).map([] { return true; });
+  });
+  const auto synced =
+      named.and_then([&](bool ours) { return ours ? sync_folder(folder) : sync_files(folder); });
+  if (named.value_or(false) && !synced) note_unsynced(at, name);
+  if (!named || if_present == IfPresent::kKeep) ::unlinkat(at, temporary.c_str(), 0);
+  return synced.and_then([&] { return named; });
+}
+
+}  // namespace tp

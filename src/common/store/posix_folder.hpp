@@ -1,0 +1,43 @@
+// What the POSIX store does inside an open folder.
+#pragma once
+
+#include <sys/types.h>
+
+#include "common/store/posix_file.hpp"
+#include "common/store/store.hpp"
+
+namespace tp {
+
+struct FileIdentity {
+  dev_t device = 0;
+  ino_t inode = 0;
+  bool operator==(const FileIdentity&) const = default;
+};
+
+// In these two, `path` is relative to `folder`, and "" is `folder` itself.
+SystemResult<Descriptor> open_folder(const Descriptor& folder, const std::string& path);
+SystemResult<FileIdentity> identity_of(const Descriptor& folder, const std::string& path);
+
+// Succeeds on file systems that have no such sync, where a change to a folder is durable at once.
+SystemResult<> sync_folder(const Descriptor& folder);
+
+// Makes durable every file that the folder shows, also one whose writer's own sync failed.
+SystemResult<> sync_files(const Descriptor& folder);
+
+// A created file keeps its temporary name too until its folder is synced. Whoever finds one with two names
+// calls this before showing it to anyone. Succeeds for one who may not sync the folder.
+SystemResult<> sync_for_reader(const Descriptor& folder, const std::string& path);
+
+// Without "." and "..", and in no order. It reads on from the descriptor's position, so use a fresh one.
+SystemResult<std::vector<std::string>> read_names(const Descriptor& folder);
+
+std::optional<StoreSpace> space_of(const Descriptor& folder);
+
+enum class IfPresent : uint8_t { kReplace, kKeep };
+
+// False if a file was there and is kept. A file gets its name only once its bytes are synced, so syncing a
+// folder makes all that it shows durable. `leaves_free` is as in Store::put_leaving().
+SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
+                              IfPresent if_present, uint64_t leaves_free = 0);
+
+}  // namespace tp

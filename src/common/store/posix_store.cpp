@@ -1,0 +1,227 @@
+#include "common/store/posix_store.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "common/store/durable_folders.hpp"
+#include "common/store/keys.hpp"
+#include "common/store/posix_access.hpp"
+#include "common/store/store_root.hpp"
+
+namespace tp {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A write starts again when its folder, or its temporary file, is cleared away under it.
+constexpr int kMaxWriteAttempts = 16;
+
+// Repeats a call on `key` that finds it absent. NFS remembers that a name was absent until it next checks the
+// folder, which opening the folder makes it do.
+template <class Call>
+auto afresh(const Descriptor& root, const std::string& key, Call call) {
+  if (auto first = call(); first || !is_absent(first.error())) return first;
+  std::string folder = folder_of(key);
+  while (!open_folder(root, folder) && !folder.empty()) folder = folder_of(folder);
+  return call();
+}
+
+SystemResult<Descriptor> find_folder(const Descriptor& root, const std::string& key) {
+  return afresh(root, key, [&] { return open_folder(root, key); });
+}
+
+bool has_two_names(const Descriptor& file) {
+  struct stat status {};
+  return ::fstat(file.number(), &status) == 0 && !S_ISDIR(status.st_mode) && status.st_nlink > 1;
+}
+
+bool parent_lacks(const Descriptor& folder, const std::string& name) {
+  struct stat status {};
+  const auto found = outcome_of(::fstatat(folder.number(), ("../" + name).c_str(), &status, 0));
+  return !found && is_absent(found.error());
+}
+
+SystemResult<std::vector<StoreEntry>> read_entries(const Descriptor& folder) {
+  auto names = read_names(folder);
+  if (!names) return tl::unexpected(names.error());
+  std::vector<StoreEntry> entries;
+  bool may_be_unsynced = false;
+  for (std::string& name : *names) {
+    if (name == kStoreMarker) continue;
+    struct stat status {};
+    const auto found = outcome_of(::fstatat(folder.number(), name.c_str(), &status, 0));
+    if (!found && !is_absent(found.error())) return tl::unexpected(found.error());
+    const bool is_folder = S_ISDIR(status.st_mode);
+    const uint64_t size = is_folder ? 0 : static_cast<uint64_t>(status.st_size);
+    if (found) entries.push_back({std::move(name), size, is_folder});
+    may_be_unsynced = may_be_unsynced || (!is_folder && status.st_nlink > 1);
+  }
+  if (may_be_unsynced) {
+    if (auto synced = sync_for_reader(folder, ""); !synced) return tl::unexpected(synced.error());
+  }
+  tidy_listing(entries);
+  return entries;
+}
+
+// As in an object store, a folder lasts only as long as it has files.
+void remove_empty_folders(const Descriptor& root, std::string folder) {
+  while (!folder.empty() && ::unlinkat(root.number(), folder.c_str(), AT_REMOVEDIR) == 0)
+    folder = folder_of(folder);
+}
+
+// For the calls to which an absent key is as good as an empty one.
+template <class T>
+Result<T> empty_if_absent(Result<T> result) {
+  return result || result.error().code != Code::kNotFound ? std::move(result) : Result<T>();
+}
+
+class PosixStore final : public Store {
+ public:
+  PosixStore(fs::path root, StoreAge age) : root_(std::move(root), age) {}
+
+  Result<> put(const std::string& key, const Buffers& contents) override {
+    return write(key, contents, IfPresent::kReplace).map([](bool) {});
+  }
+
+  Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override {
+    return write(key, contents, IfPresent::kReplace, "", free_bytes).map([](bool) {});
+  }
+
+  std::optional<StoreSpace> space() override { return root_.open().map(space_of).value_or(std::nullopt); }
+
+  Result<bool> create(const std::string& key, const Buffers& contents) override {
+    return write(key, contents, IfPresent::kKeep);
+  }
+
+  Result<bool> create_under(const std::string& head, const std::string& key,
+                            const Buffers& contents) override {
+    return write(key, contents, IfPresent::kKeep, head);
+  }
+
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
+    if (auto valid = check_key(key); !valid) return fail(valid.error());
+    return in_root<Buffer>("read", key, [&](const Descriptor& root) {
+      const auto file = afresh(root, key, [&] { return Descriptor::open(root.number(), key, O_RDONLY); });
+      return file.and_then([&](const Descriptor& opened) {
+        const auto synced = has_two_names(opened) ? sync_for_reader(root, folder_of(key)) : SystemResult<>();
+        return synced.and_then([&] { return read_range(opened, offset, size); });
+      });
+    });
+  }
+
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override {
+    if (auto valid = check_folder(folder); !valid) return fail(valid.error());
+    const auto read_folder = [&](const Descriptor& root) {
+      return find_folder(root, folder).and_then(read_entries);
+    };
+    return empty_if_absent(in_root<std::vector<StoreEntry>>("list", folder, read_folder));
+  }
+
+  Result<> remove(const std::string& key) override {
+    if (auto valid = check_key(key); !valid) return valid;
+    return empty_if_absent(in_root<void>("remove", key, [&](const Descriptor& root) {
+      const auto removed =
+          afresh(root, key, [&] { return outcome_of(::unlinkat(root.number(), key.c_str(), 0)); });
+      const bool is_folder = !removed && removed.error() == std::errc::is_a_directory;
+      remove_empty_folders(root, is_folder ? key : folder_of(key));
+      return is_folder ? SystemResult<>() : removed;
+    }));
+  }
+
+  Result<> sync(const std::string& folder) override {
+    if (auto valid = check_folder(folder); !valid) return valid;
+    return empty_if_absent(in_root<void>("sync", folder, [&](const Descriptor& root) {
+      return find_folder(root, folder)
+          .and_then([&](const Descriptor&) { return folders_.open(root, folder); })
+          .and_then([](const DurableFolders::Folder& opened) { return sync_files(*opened); });
+    }));
+  }
+
+  Result<StoreRoot*> root() override { return &root_; }
+
+ private:
+  [[nodiscard]] std::string path_of(const std::string& key) const { return root_.path() / key; }
+
+  [[nodiscard]] tl::unexpected<Error> failure(std::string_view action, const std::string& key,
+                                              std::error_code error) const {
+    const std::string why = error == std::errc::bad_message ? "it reads back damaged" : error.message();
+    const bool is_full = error.value() == ENOSPC || error.value() == EDQUOT;
+    return fail(is_full ? Code::kNoSpace : Code::kUnavailable, "cannot {} {}: {}", action, path_of(key), why);
+  }
+
+  // kNotFound if `call` finds its key absent.
+  template <class T, class Call>
+  Result<T> in_root(std::string_view action, const std::string& key, Call call) {
+    const Result<Descriptor> root = root_.open();
+    if (!root) return fail(root.error());
+    auto outcome = call(*root);
+    if (!outcome && outcome.error() == std::errc::permission_denied && root_.is_a_readers()) {
+      // One who waits for a new simulation must not be refused in the moment before being admitted.
+      if (awaits_its_readers(*root, top_folder(key)))
+        return fail(Code::kNotFound, "{} is not open to its readers yet", path_of(top_folder(key)));
+      outcome = call(*root);
+    }
+    return std::move(outcome).map_error([&](std::error_code error) {
+      if (is_absent(error)) return Error{Code::kNotFound, path_of(key) + " does not exist"};
+      if (root_.is_a_readers() && error == std::errc::permission_denied && is_shut_out(*root, key)) {
+        return fail(Code::kDenied,
+                    "{} is private, and this account may not read it. With `tidepool share`, its owner can "
+                    "see "
+                    "who may and why, and name readers",
+                    path_of(top_folder(key)))
+            .value();
+      }
+      return failure(action, key, error).value();
+    });
+  }
+
+  Result<bool> write(const std::string& key, const Buffers& contents, IfPresent if_present,
+                     const std::string& head = "", uint64_t leaves_free = 0) {
+    if (auto valid = check_key(key); !valid) return fail(valid.error());
+    const Result<Descriptor> root = root_.open_to_write();
+    if (!root) return fail(root.error());
+    const std::string folder = folder_of(key);
+    const std::string name = fs::path(key).filename();
+    const AsStoreOwner as_owner(*root, folder);
+    for (int attempt = 1;; ++attempt) {
+      const auto opened = folders_.open(*root, folder);
+      if (opened && !head.empty() && parent_lacks(**opened, fs::path(head).filename())) {
+        remove_empty_folders(*root, folder);
+        return fail(Code::kNotFound, "{} does not exist", path_of(head));
+      }
+      const auto written = opened.and_then([&](const DurableFolders::Folder& found) {
+        return write_file(*found, name, contents, if_present, leaves_free);
+      });
+      if (written) return *written;
+      const bool is_gone = is_absent(written.error()) || written.error().value() == ESTALE;
+      if (!is_gone || attempt == kMaxWriteAttempts) return failure("write", key, written.error());
+      folders_.forget(folder);
+    }
+  }
+
+  StoreRoot root_;
+  DurableFolders folders_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> open_posix_store(const std::string& folder, StoreAge age) {
+  if (folder.empty()) return fail(Code::kInvalid, "the location of the store is empty");
+  std::error_code error;
+  fs::path root = fs::absolute(folder, error);
+  if (!error) root = fs::weakly_canonical(root, error);
+  if (error) {
+    // Any other error may be a mount's, which passes.
+    const bool is_mistaken = is_absent(error) || error.value() == ELOOP || error.value() == ENAMETOOLONG ||
+                             error.value() == EACCES;
+    return fail(is_mistaken ? Code::kInvalid : Code::kUnavailable, "cannot use '{}' as a store: {}", folder,
+                error.message());
+  }
+  if (!root.has_filename()) root = root.parent_path();
+  if (const fs::file_status found = fs::status(root, error); fs::exists(found) && !fs::is_directory(found)) {
+    return fail(Code::kInvalid, "cannot use '{}' as a store: it is not a folder", folder);
+  }
+  return std::make_unique<PosixStore>(std::move(root), age);
+}
+
+}  // namespace tp

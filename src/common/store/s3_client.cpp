@@ -1,0 +1,157 @@
+#include "common/store/s3_client.hpp"
+
+#include <pugixml.hpp>
+#include <thread>
+
+namespace tp {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kMaxRounds = 5;  // A round has as many attempts as there are gateways.
+constexpr int kSilencesPerCall = 3;
+constexpr int kFirstBackOffMs = 100;
+constexpr size_t kMaxDoublings = 5;
+constexpr size_t kMaxIdleConnections = 64;
+
+std::string error_part(const S3Response& response, const char* part) {
+  pugi::xml_document document;
+  document.load_buffer(response.body.data(), response.body.size());
+  return document.child("Error").child_value(part);
+}
+
+// 409 is the answer to a create that raced with another write. MinIO denies a write, however well signed, if
+// it raced with the removal of its folder's last file.
+bool lost_a_race(const S3Request& request, const S3Response& response, bool is_signed) {
+  return response.status == 409 ||
+         (response.status == 403 && is_signed && request.body && error_code_of(response) == "AccessDenied");
+}
+
+bool was_damaged_on_its_way(const S3Response& response) {
+  const std::string code = error_code_of(response);
+  return code == "BadDigest" || code == "XAmzContentChecksumMismatch";
+}
+
+// MinIO and Ceph answer 507 when their disks are full, and each has a code of its own for a quota.
+bool has_no_space(const S3Response& response) {
+  return response.status == 507 || error_code_of(response).ends_with("QuotaExceeded");
+}
+
+bool is_throttling(const S3Response& response) {
+  return response.status == 429 || (response.status == 503 && error_code_of(response) == "SlowDown");
+}
+
+// 501 means a feature that the server lacks. A success counts here if it does not confirm what was asked.
+bool is_passing_failure(const S3Response& response) {
+  const long status = response.status;
+  if (has_no_space(response)) return false;
+  return status < 300 || status == 408 || status == 429 || (status >= 500 && status != 501) ||
+         (status == 400 && error_code_of(response) == "RequestTimeout") || was_damaged_on_its_way(response);
+}
+
+// "HTTP 403 AccessDenied: ...".
+std::string describe(const S3Response& response, bool is_signed) {
+  std::string text = fmt::format("HTTP {}", response.status);
+  if (const std::string code = error_code_of(response); !code.empty()) {
+    text += fmt::format(" {:.64}: {:.200}", code, error_part(response, "Message"));
+  } else if (response.status < 300) {
+    text += ", but with no ETag, another range or a body that is not a valid listing";
+  }
+  if (response.status == 403 && !is_signed)
+    text += " (AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY are not set)";
+  return text;
+}
+
+}  // namespace
+
+std::string error_code_of(const S3Response& response) { return error_part(response, "Code"); }
+
+S3Client::S3Client(S3Location location)
+    : location_(std::move(location)), gateways_(location_.endpoints.size(), random_()) {}
+
+// A refusal may be the bucket's or one gateway's. It counts against a gateway only once another has done
+// better.
+Result<S3Response> S3Client::send(const S3Request& request,
+                                  const std::function<bool(const S3Response&)>& settles) {
+  const bool is_signed = !location_.access_key.empty();
+  const auto began = Clock::now();
+  auto deadline = began + kSilencesPerCall * location_.silence_limit;
+  size_t last_round = kMaxRounds;
+  std::set<size_t> refusing;
+  std::optional<Error> refusal;
+  Error failure;
+  for (size_t round = 1;; ++round) {
+    std::set<size_t> tried;
+    bool throttled = false;
+    while (const std::optional<size_t> gateway = choose(tried)) {
+      tried.insert(*gateway);
+      Result<S3Response> response = exchange(*gateway, request);
+      if (response && settles(*response)) {
+        for (const size_t other : refusing) report(other, false);
+        report(*gateway, true);
+        return response;
+      }
+      failure = response ? Error{has_no_space(*response) ? Code::kNoSpace : Code::kUnavailable,
+                                 fmt::format("{} answered {}", location_.endpoints[*gateway],
+                                             describe(*response, is_signed))}
+                         : response.error();
+      throttled |= response && is_throttling(*response);
+      if (!response || is_passing_failure(*response)) {
+        report(*gateway, false);
+      } else {
+        refusing.insert(*gateway);
+        if (!lost_a_race(request, *response, is_signed)) refusal = failure;
+      }
+      // In the first round every gateway gets its chance, however long the others took.
+      if (round > 1 && Clock::now() >= deadline) break;
+    }
+    if (throttled && Clock::now() - began < location_.throttling_limit) {  // The round does not count.
+      ++last_round;
+      deadline = Clock::now() + kSilencesPerCall * location_.silence_limit;
+    }
+    if (refusal || round == last_round || Clock::now() >= deadline) return fail(refusal.value_or(failure));
+    back_off(round);
+  }
+}
+
+std::optional<size_t> S3Client::choose(const std::set<size_t>& tried) {
+  const std::lock_guard lock(mutex_);
+  return gateways_.choose(Clock::now(), tried);
+}
+
+void S3Client::report(size_t gateway, bool answered) {
+  const std::lock_guard lock(mutex_);
+  gateways_.report(gateway, answered, Clock::now());
+}
+
+Result<S3Response> S3Client::exchange(size_t gateway, const S3Request& request) {
+  std::unique_lock lock(mutex_);
+  std::unique_ptr<S3Connection> connection = take_connection();
+  lock.unlock();
+  auto response = connection->exchange(location_.endpoints[gateway], request);
+  lock.lock();
+  if (idle_.size() < kMaxIdleConnections) idle_.push_back(std::move(connection));
+  return response;
+}
+
+std::unique_ptr<S3Connection> S3Client::take_connection() {
+  if (const pid_t process = ::getpid(); std::exchange(process_, process) != process) {
+    // After a fork these are the parent's. Even closing one would write to its socket.
+    for (auto& inherited : idle_) std::ignore = inherited.release();
+    idle_.clear();
+  }
+  if (idle_.empty()) return std::make_unique<S3Connection>(location_);
+  std::unique_ptr<S3Connection> connection = std::move(idle_.back());
+  idle_.pop_back();
+  return connection;
+}
+
+void S3Client::back_off(size_t round) {
+  const int most_ms = kFirstBackOffMs << std::min(round - 1, kMaxDoublings);
+  std::unique_lock lock(mutex_);
+  const std::chrono::milliseconds pause(std::uniform_int_distribution(most_ms / 2, most_ms)(random_));
+  lock.unlock();
+  std::this_thread::sleep_for(pause);
+}
+
+}  // namespace tp

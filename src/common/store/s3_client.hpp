@@ -1,0 +1,44 @@
+// Sends S3 requests with bounded retries, failing over between a bucket's gateways.
+#pragma once
+
+#include <unistd.h>
+
+#include <functional>
+#include <mutex>
+#include <random>
+
+#include "common/base/fork_lock.hpp"
+#include "common/store/gateways.hpp"
+#include "common/store/s3_connection.hpp"
+
+namespace tp {
+
+// The S3 error code in a response, such as "NoSuchKey", or "".
+std::string error_code_of(const S3Response& response);
+
+// Thread-safe. Every request must be safe to repeat.
+class S3Client {
+ public:
+  explicit S3Client(S3Location location);
+
+  [[nodiscard]] const S3Location& location() const { return location_; }
+  // The first response that `settles` the request. Any other is a failure, but never a permanent one: an
+  // operator can mend a bucket or a policy, and a helper must keep its data till then.
+  Result<S3Response> send(const S3Request& request, const std::function<bool(const S3Response&)>& settles);
+
+ private:
+  std::optional<size_t> choose(const std::set<size_t>& tried);
+  void report(size_t gateway, bool answered);
+  Result<S3Response> exchange(size_t gateway, const S3Request& request);
+  std::unique_ptr<S3Connection> take_connection();
+  void back_off(size_t round);
+
+  const S3Location location_;
+  std::mutex& mutex_ = fork_lock();
+  std::minstd_rand random_{std::random_device()()};
+  Gateways gateways_;
+  std::vector<std::unique_ptr<S3Connection>> idle_;
+  pid_t process_ = ::getpid();  // The one that opened the idle connections.
+};
+
+}  // namespace tp

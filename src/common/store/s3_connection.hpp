@@ -1,0 +1,46 @@
+// One signed S3 request over kept-alive connections, with no retry.
+#pragma once
+
+#include <curl/curl.h>
+
+#include "common/base/buffer.hpp"
+#include "common/store/s3_location.hpp"
+
+namespace tp {
+
+struct S3Request {
+  std::string method = "GET";
+  // What follows the bucket in the URL. libcurl 7.88 signs it as it stands, so it must be in canonical form:
+  // percent_encode() each part, sort the query by name, and give each name an '='.
+  std::string target;
+  std::vector<std::string> headers;
+  const Buffers* body = nullptr;  // Of a PUT.
+};
+
+struct S3Response {
+  long status = 0;
+  Buffer body;
+  std::string etag;  // Empty if the header is absent, as are the next.
+  std::string content_range;
+  std::string crc32;
+};
+
+std::string percent_encode(std::string_view text);
+
+// For one thread at a time. Installs no signal handler and raises no SIGPIPE.
+class S3Connection {
+ public:
+  // `location` must outlive the connection.
+  explicit S3Connection(const S3Location& location);
+
+  // Any HTTP status is a response. kTimeout or kUnavailable if there is none, or it is not provably whole.
+  Result<S3Response> exchange(const std::string& endpoint, const S3Request& request);
+
+ private:
+  void configure();
+
+  const S3Location& location_;
+  std::unique_ptr<CURL, void (*)(CURL*)> curl_;
+};
+
+}  // namespace tp

@@ -1,0 +1,145 @@
+#include "common/store/sharded_store.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+
+#include "common/base/digest.hpp"
+#include "common/store/exclusive.hpp"
+#include "common/store/keys.hpp"
+
+namespace tp {
+namespace {
+
+class ShardedStore final : public Store {
+ public:
+  explicit ShardedStore(std::vector<Shard> shards) : shards_(std::move(shards)), exclusive_(shards_.size()) {}
+
+  Result<> put(const std::string& key, const Buffers& contents) override {
+    return ready_to_write().and_then([&] { return home_of(key).put(key, contents); });
+  }
+
+  Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override {
+    return ready_to_write().and_then([&] { return home_of(key).put_leaving(key, contents, free_bytes); });
+  }
+
+  // That of the shard that will be full first.
+  std::optional<StoreSpace> space() override {
+    std::optional<StoreSpace> least;
+    for (Store* part : parts()) {
+      const std::optional<StoreSpace> space = part->space();
+      if (space && (!least || space->free_bytes < least->free_bytes)) least = space;
+    }
+    return least;
+  }
+
+  Result<bool> create(const std::string& key, const Buffers& contents) override {
+    return ready_to_create(key).and_then([&] { return home_of(key).create(key, contents); });
+  }
+
+  Result<std::optional<Buffer>> agree(const std::string& key, const Buffer& mine) override {
+    return ready_to_create(key).and_then([&] { return home_of(key).agree(key, mine); });
+  }
+
+  // The head may be in another shard.
+  Result<bool> create_under(const std::string& /*head*/, const std::string& key,
+                            const Buffers& contents) override {
+    return ready_to_create(key).and_then([&] { return home_of(key).create_under("", key, contents); });
+  }
+
+  Result<> end_agreement(const std::string& key) override {
+    return ready_to_read().and_then([&] { return home_of(key).end_agreement(key); });
+  }
+
+  bool agrees_first() override { return std::ranges::any_of(parts(), &Store::agrees_first); }
+
+  void expect_create(const std::string& key) override {
+    if (marked_) home_of(key).expect_create(key);
+  }
+
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
+    return ready_to_read().and_then([&] { return home_of(key).read(key, offset, size); });
+  }
+
+  Result<> remove(const std::string& key) override {
+    return ready_to_read().and_then([&] { return home_of(key).remove(key); });
+  }
+
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override {
+    if (auto ready = ready_to_read(); !ready) return fail(ready.error());
+    std::vector<std::future<Result<std::vector<StoreEntry>>>> listings;
+    listings.reserve(shards_.size());
+    for (Store* part : parts()) {
+      listings.push_back(std::async(std::launch::async, [part, &folder] { return part->list(folder); }));
+    }
+    std::vector<StoreEntry> merged;
+    for (auto& listing : listings) {
+      auto entries = listing.get();
+      if (!entries) return entries;  // A partial listing would pass for one with files missing.
+      std::ranges::move(*entries, std::back_inserter(merged));
+    }
+    tidy_listing(merged);
+    return merged;
+  }
+
+  Result<> sync(const std::string& folder) override {
+    for (Store* part : parts()) {
+      if (auto synced = part->sync(folder); !synced) return synced;
+    }
+    return {};
+  }
+
+  std::vector<Store*> parts() override {
+    std::vector<Store*> stores(shards_.size());
+    std::ranges::transform(shards_, stores.begin(), [](const Shard& shard) { return shard.store.get(); });
+    return stores;
+  }
+
+  // A store in front of this one gives itself as its only part while it is down.
+  Result<StoreRoot*> root() override { return fail(Code::kUnavailable, "the store was down a moment ago"); }
+
+  [[nodiscard]] size_t calls_at_once() const override {
+    size_t most = 1;
+    for (const Shard& shard : shards_) most = std::max(most, shard.store->calls_at_once());
+    return most;
+  }
+
+  // Until the set is marked, someone else may yet mark these shards in another order.
+  Result<> ready_to_read() {
+    if (marked_) return {};
+    return inspect_shards(shards_).map([&](bool marked) { marked_ = marked; });
+  }
+
+ private:
+  Result<> ready_to_write() {
+    if (auto ready = ready_to_read(); !ready || marked_) return ready;
+    return mark_shards(shards_).map([&] { marked_ = true; });
+  }
+
+  // Checked only when it matters, since hundreds of helpers may start at once, and most never create a file.
+  Result<> ready_to_create(const std::string& key) {
+    const size_t shard = shard_of(key);
+    if (auto ready = ready_to_write(); !ready || exclusive_[shard]) return ready;
+    return check_exclusive_create(*shards_[shard].store).map([&] { exclusive_[shard] = true; });
+  }
+
+  // Part of the stored format.
+  [[nodiscard]] size_t shard_of(const std::string& key) const {
+    return checksum(bytes_of(key)) % shards_.size();
+  }
+  Store& home_of(const std::string& key) { return *shards_[shard_of(key)].store; }
+
+  const std::vector<Shard> shards_;
+  std::vector<std::atomic<bool>> exclusive_;
+  std::atomic<bool> marked_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> open_sharded_store(std::vector<Shard> shards) {
+  auto store = std::make_unique<ShardedStore>(std::move(shards));
+  if (auto ready = store->ready_to_read(); !ready) return fail(ready.error());
+  return store;
+}
+
+}  // namespace tp

@@ -1,0 +1,111 @@
+#include "common/store/upkeep_files.hpp"
+
+#include "common/format/layout.hpp"
+#include "common/store/keys.hpp"
+#include "common/store/results.hpp"
+
+namespace tp {
+namespace {
+
+std::string rule_key(const RunId& run) { return layout::run_folder(run) + "/expiry"; }
+std::string rule_key(const std::string& user) { return ".upkeep/users/" + layout::escape(user); }
+
+Result<Expiry> read_rule(Store& store, const std::string& key, const Expiry& otherwise) {
+  const Result<Buffer> bytes = store.read_all(key);
+  if (!bytes) return bytes.error().code == Code::kNotFound ? Result<Expiry>(otherwise) : fail(bytes.error());
+  Result<Expiry> rule = unwrap<Expiry>(FileKind::kExpiry, bytes->span());
+  const Result<> sound = rule.and_then(check_expiry);
+  return sound ? rule : fail(Code::kCorrupt, "{}: {}", key, sound.error().message);
+}
+
+Result<> write_rule(Store& store, const std::string& key, const Expiry& expiry) {
+  return check_expiry(expiry).and_then([&] { return store.put(key, {wrap(FileKind::kExpiry, expiry)}); });
+}
+
+Result<> announce_new_rule(Store& store) { return store.put(kUpkeepChanged, {Buffer(random_name())}); }
+
+// A damaged run hides no other.
+Result<> enlist_runs_of(Store& store, const std::string& name, const std::string& user) {
+  const Result<std::vector<StoreEntry>> entries = store.list(layout::name_folder(name));
+  if (!entries) return fail(entries.error());
+  return store.overlap(entries->size(), [&](size_t at) -> Result<> {
+    const std::optional<std::string> run = layout::unescape((*entries)[at].name);
+    if (!run || !(*entries)[at].is_folder) return {};
+    const Result<RunInfo> info = read_run_info(store, {name, *run});
+    if (!info) return is_damage(info.error()) ? Result<>() : fail(info.error());
+    return info->owner == user ? enlist_for_upkeep(store, info->declaration.id) : Result<>();
+  });
+}
+
+}  // namespace
+
+std::string note_name(const RunId& run) {
+  const Digest digest = digest_of(bytes_of(serialize(run)));
+  return fmt::format("{:016x}{:016x}", digest.high, digest.low);
+}
+
+std::string note_key(const std::string& name) { return fmt::format("{}/{}", kUpkeepNotes, name); }
+
+Result<UpkeepNote> decode_upkeep_note(ByteSpan bytes) {
+  Result<UpkeepNote> note = unwrap<UpkeepNote>(FileKind::kUpkeepNote, bytes);
+  if (!note) return note;
+  bool is_sound = note->scanned <= kMaxSteps && std::max(note->dropped, note->expired) <= note->scanned;
+  for (const auto& [length, progress] : note->windows)
+    is_sound &= length > 0 && length <= kMaxWindowSteps && progress.next <= kMaxSteps;
+  return is_sound ? note : fail(Code::kCorrupt, "it counts impossible steps");
+}
+
+bool asks_for_windows(std::span<const FieldSpec> fields) {
+  return std::ranges::any_of(fields, [](const FieldSpec& field) { return field.over_time.longest() > 0; });
+}
+
+bool asks_for_upkeep(const Declaration& declaration) {
+  return declaration.expiry.is_set() || asks_for_windows(declaration.fields);
+}
+
+Result<> enlist_for_upkeep(Store& store, const RunId& run) {
+  const std::string key = note_key(note_name(run));
+  return has_file(store, key).and_then([&](bool is_there) {
+    return is_there ? store.sync(kUpkeepNotes)
+                    : store.put(key, {wrap(FileKind::kUpkeepNote, UpkeepNote{run})});
+  });
+}
+
+Result<> enlist_if_asked(Store& store, const RunInfo& run) {
+  if (asks_for_upkeep(run.declaration)) return enlist_for_upkeep(store, run.declaration.id);
+  if (run.owner.empty()) return {};
+  return has_file(store, rule_key(run.owner)).and_then([&](bool has_rule) {
+    return has_rule ? enlist_for_upkeep(store, run.declaration.id) : Result<>();
+  });
+}
+
+Result<Expiry> expiry_of_run(Store& store, const Declaration& declaration) {
+  return read_rule(store, rule_key(declaration.id), declaration.expiry);
+}
+
+Result<Expiry> expiry_of_user(Store& store, const std::string& user) {
+  return user.empty() ? Expiry{} : read_rule(store, rule_key(user), {});
+}
+
+Result<> set_expiry_of_run(Store& store, const RunId& run, const Expiry& expiry) {
+  return write_rule(store, rule_key(run), expiry)
+      .and_then([&] { return enlist_for_upkeep(store, run); })
+      .and_then([&] { return announce_new_rule(store); });
+}
+
+// The rule is written before the listing, and a declaration before the look for a rule. So one finds the
+// other.
+Result<> set_expiry_of_user(Store& store, const std::string& user, const Expiry& expiry) {
+  Result<> done =
+      check_name("the user's name", user).and_then([&] { return write_rule(store, rule_key(user), expiry); });
+  if (!done || !expiry.is_set()) return done;
+  const Result<std::vector<StoreEntry>> entries = store.list("");
+  if (!entries) return fail(entries.error());
+  for (const StoreEntry& entry : *entries) {
+    const std::optional<std::string> name = layout::unescape(entry.name);
+    if (done && name && entry.is_folder) done = enlist_runs_of(store, *name, user);
+  }
+  return done.and_then([&] { return announce_new_rule(store); });
+}
+
+}  // namespace tp

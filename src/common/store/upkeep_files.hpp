@@ -1,0 +1,56 @@
+// The files that tell a pool which runs want windows or expiry, and by which rules. Every call blocks.
+//
+//   .upkeep/runs/HASH     a run's note, for as long as work may be due
+//   .upkeep/users/USER    the rule for all of a user's runs
+//   .upkeep/changed       has new bytes after each change of a rule
+//   NAME/RUN/expiry       takes the place of the rule in the run's declaration
+#pragma once
+
+#include "common/format/declaration.hpp"
+#include "common/store/store.hpp"
+
+namespace tp {
+
+constexpr const char* kUpkeepNotes = ".upkeep/runs";
+constexpr const char* kUpkeepChanged = ".upkeep/changed";
+
+// Window k has the steps from index k * length on.
+struct WindowProgress {
+  uint64_t next = 0;            // Those before it are published.
+  std::optional<RunId> target;  // The run that has them, once it is declared.
+  MSGPACK_DEFINE(next, target)
+};
+
+// How far the work had come at some time. An older note only makes a visit look at more.
+struct UpkeepNote {
+  RunId run;
+  StepIndex scanned = 0;                       // The next two hold for the steps before this one.
+  std::map<uint32_t, WindowProgress> windows;  // By their length.
+  bool has_drops = false;
+  StepIndex dropped = 0;  // Each step before it has been deleted for `drop_snapshots`, or is to stay.
+  StepIndex expired = 0;  // Those before it have no file left, but for a first one with static fields.
+  std::optional<int64_t> ended_unix_ms;  // The run is closed, and has published no step after this time.
+  MSGPACK_DEFINE(run, scanned, windows, has_drops, dropped, expired, ended_unix_ms)
+};
+
+// Its name in kUpkeepNotes.
+std::string note_name(const RunId& run);
+std::string note_key(const std::string& name);
+// kCorrupt unless its numbers are safe to use.
+Result<UpkeepNote> decode_upkeep_note(ByteSpan bytes);
+
+bool asks_for_windows(std::span<const FieldSpec> fields);
+// Whether the declaration alone shows that the run needs a note.
+bool asks_for_upkeep(const Declaration& declaration);
+// Gives the run a note, unless it has one.
+Result<> enlist_for_upkeep(Store& store, const RunId& run);
+// For a run that has just been declared: the same, if it or its owner's rule asks.
+Result<> enlist_if_asked(Store& store, const RunInfo& run);
+
+Result<Expiry> expiry_of_run(Store& store, const Declaration& declaration);
+Result<Expiry> expiry_of_user(Store& store, const std::string& user);
+// If either is interrupted, it must be repeated.
+Result<> set_expiry_of_run(Store& store, const RunId& run, const Expiry& expiry);
+Result<> set_expiry_of_user(Store& store, const std::string& user, const Expiry& expiry);
+
+}  // namespace tp

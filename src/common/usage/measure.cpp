@@ -1,0 +1,172 @@
+#include "common/usage/measure.hpp"
+
+#include "common/format/layout.hpp"
+#include "common/store/results.hpp"
+#include "common/store/run_files.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kStepsWorthATally = 64;
+
+std::string tally_key(const RunId& run) { return layout::run_folder(run) + "/tally"; }
+
+uint64_t bytes_listed(const std::vector<StoreEntry>& entries) {
+  uint64_t bytes = 0;
+  for (const StoreEntry& entry : entries) bytes += entry.size;
+  return bytes;
+}
+
+// Null if the folder is no run's. A run whose declaration is damaged still takes room.
+Result<std::shared_ptr<RunUsage>> identify(Store& store, const RunId& id) {
+  const Result<RunInfo> info = read_run_info(store, id);
+  if (info) return std::make_shared<RunUsage>(RunUsage{info->declaration.id, info->owner});
+  if (!is_damage(info.error())) return fail(info.error());
+  if (info.error().code == Code::kNotFound) return nullptr;
+  const Result<std::string> owner = store.read_all(layout::owner(id.name)).and_then([](const Buffer& bytes) {
+    return unwrap<std::string>(FileKind::kOwner, bytes.span());
+  });
+  if (!owner && !is_damage(owner.error())) return fail(owner.error());
+  return std::make_shared<RunUsage>(RunUsage{id, owner.value_or("")});
+}
+
+std::map<StepIndex, StepUsage> read_tally(Store& store, const RunId& run) {
+  Result<RunTally> tally = store.read_all(tally_key(run)).and_then([](const Buffer& bytes) {
+    return unwrap<RunTally>(FileKind::kTally, bytes.span());
+  });
+  return tally && tally->uid == run.uid ? std::move(tally->steps) : RunTally().steps;
+}
+
+// It is not worth the last room.
+Result<bool> write_tally(Store& store, const RunUsage& run) {
+  RunTally tally{run.id.uid, run.steps};
+  std::erase_if(tally.steps, [](const auto& item) { return !item.second.is_settled; });
+  const Buffer contents = wrap(FileKind::kTally, tally);
+  return write_run_file(store, run.id, tally_key(run.id), [&](const std::string& key) {
+    return store.put_leaving(key, {contents}, contents.size());
+  });
+}
+
+// Gives `run` a step for each folder, and returns those that `known` does not vouch for.
+std::vector<StepIndex> carry_over(RunUsage& run, const std::map<StepIndex, StepUsage>& known,
+                                  const std::vector<StoreEntry>& folders,
+                                  const std::vector<StoreEntry>& manifests, Instant now) {
+  std::vector<StepIndex> doubtful;
+  for (const StoreEntry& folder : folders) {
+    const std::optional<StepIndex> index = layout::number_in(folder.name);
+    if (!index) continue;
+    const auto manifest = std::ranges::lower_bound(manifests, folder.name, {}, &StoreEntry::name);
+    const uint64_t size = manifest != manifests.end() && manifest->name == folder.name ? manifest->size : 0;
+    const auto old = known.find(*index);
+    const bool is_known = size > 0 && old != known.end() && old->second.manifest_bytes == size;
+    const StepUsage& step = run.steps[*index] =
+        is_known ? old->second : StepUsage{.manifest_bytes = size, .is_settled = false, .since = now};
+    if (!step.is_settled && (!step.is_confirmed || now - step.since >= kSettlingTime))
+      doubtful.push_back(*index);
+  }
+  for (const auto& [index, step] : known)
+    run.untallied += step.is_settled && !run.steps.contains(index) ? 1 : 0;
+  return doubtful;
+}
+
+// Unpublished steps are listed every time, so they must not use up the listings.
+Result<> list_steps_of(Store& store, RunUsage& run, std::vector<StepIndex> steps, Measuring& how) {
+  run.is_partial = std::erase_if(steps, [&](StepIndex step) {
+                     if (run.steps.at(step).manifest_bytes == 0) return false;
+                     if (how.most_step_listings == 0) return true;
+                     --how.most_step_listings;
+                     return false;
+                   }) > 0;
+  Result<> listed = store.overlap(steps.size(), [&](size_t item) {
+    return store.list(layout::step_folder(run.id, steps[item])).map(bytes_listed).map([&](uint64_t bytes) {
+      StepUsage& step = run.steps.at(steps[item]);
+      step.is_confirmed = std::exchange(step.bytes, bytes) == bytes;
+      if (!step.is_confirmed) step.since = how.now;
+      step.is_settled = how.now - step.since >= kSettlingTime;
+    });
+  });
+  for (const StepIndex step : steps) run.untallied += run.steps.at(step).is_settled ? 1 : 0;
+  return listed;
+}
+
+// Folders come in order of name, so a step's is listed after its manifest was seen.
+Result<> measure_run(Store& store, RunUsage& run, const std::vector<StoreEntry>& entries,
+                     const std::map<StepIndex, StepUsage>& known, Measuring& how) {
+  std::map<std::string, std::vector<StoreEntry>> folders;
+  run.bytes = bytes_listed(entries);
+  for (const StoreEntry& entry : entries) {
+    if (!entry.is_folder) continue;
+    const std::string key = layout::run_folder(run.id) + '/' + entry.name;
+    Result<std::vector<StoreEntry>> inside = store.list(key);
+    if (!inside) return fail(inside.error());
+    run.bytes += bytes_listed(folders[key] = std::move(*inside));
+  }
+  const std::vector<StepIndex> doubtful = carry_over(run, known, folders[layout::steps_folder(run.id)],
+                                                     folders[layout::manifest_folder(run.id)], how.now);
+  return list_steps_of(store, run, doubtful, how).map([&] {
+    for (const auto& [index, step] : run.steps) run.bytes += step.bytes;
+  });
+}
+
+// Null if the folder is no run's.
+Result<std::shared_ptr<const RunUsage>> usage_of(Store& store, const RunId& id, Measuring& how) {
+  const std::string folder = layout::run_folder(id);
+  const Result<std::vector<StoreEntry>> entries = store.list(folder);
+  if (!entries) return fail(entries.error());
+  uint64_t outline = 0;
+  for (const StoreEntry& entry : *entries) outline = checksum(bytes_of(entry.name), outline);
+  std::shared_ptr<const RunUsage> before = how.before[id.run];
+  const auto has = [&](const std::string& key) {
+    return std::ranges::count(*entries, key.substr(folder.size() + 1), &StoreEntry::name) > 0;
+  };
+  const bool grows_without_writers = is_name_of_windows(id.name) && !has(layout::closed(id));
+  const bool is_unused = how.runs_in_use && !how.runs_in_use->contains(id.run) && !grows_without_writers;
+  if (before && before->is_quiet && before->outline == outline && is_unused) return before;
+
+  const Result<std::shared_ptr<RunUsage>> found = identify(store, id);
+  if (!found || !*found) return found;
+  RunUsage& run = **found;
+  if (!before || before->id != run.id) before = std::make_shared<const RunUsage>(RunUsage{.since = how.now});
+  const bool reads_tally = before->steps.empty() && has(tally_key(id));
+  run.outline = outline;
+  run.is_deleted = has(layout::deleted(id));
+  run.untallied = before->untallied;
+  if (const Result<> done =
+          measure_run(store, run, *entries, reads_tally ? read_tally(store, run.id) : before->steps, how);
+      !done)
+    return fail(done.error());
+  run.since = run.bytes == before->bytes && outline == before->outline ? before->since : how.now;
+  run.is_quiet = !run.is_partial && how.now - run.since >= kSettlingTime;
+  const bool is_long_and_quiet = run.is_quiet && run.steps.size() >= kStepsWorthATally;
+  const bool is_due = !run.is_partial && run.untallied >= (is_long_and_quiet ? 1 : kStepsWorthATally);
+  if (how.writes_tallies && is_due && write_tally(store, run)) run.untallied = 0;
+  if (is_long_and_quiet && run.untallied == 0) run.steps.clear();
+  return found;
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> list_names(Store& store, const std::string& folder) {
+  return store.list(folder).map([](const std::vector<StoreEntry>& entries) {
+    std::vector<std::string> names;
+    for (const StoreEntry& entry : entries) {
+      if (auto name = layout::unescape(entry.name); name && entry.is_folder)
+        names.push_back(std::move(*name));
+    }
+    return names;
+  });
+}
+
+Result<SimulationUsage> measure_simulation(Store& store, const std::string& name, Measuring how) {
+  const Result<std::vector<std::string>> runs = list_names(store, layout::name_folder(name));
+  if (!runs) return fail(runs.error());
+  SimulationUsage usage;
+  for (const std::string& run : *runs) {
+    const Result<std::shared_ptr<const RunUsage>> measured = usage_of(store, {name, run}, how);
+    if (!measured) return fail(measured.error());
+    if (*measured) usage[run] = *measured;
+  }
+  return usage;
+}
+
+}  // namespace tp

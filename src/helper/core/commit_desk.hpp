@@ -1,0 +1,41 @@
+// Answers senders' prepares and commits. It proposes only what other helpers have sealed.
+#pragma once
+
+#include "common/protocol/seals.hpp"
+#include "helper/core/seat_desk.hpp"
+#include "helper/hold/presence.hpp"
+#include "helper/ledger/proposer.hpp"
+
+namespace tp {
+
+class CommitDesk {
+ public:
+  // `wake_run` is called for a run that is unknown here, or whose ledger is parked.
+  CommitDesk(Node& node, Proposer& proposer, const Seals& seals, std::function<void(const RunId&)> wake_run);
+
+ private:
+  template <class Request>
+  using Outcomes = std::vector<Result<typename Request::Outcome>>;
+
+  template <class Request>
+  Task<> answer(Request request, Caller caller);
+  Result<RunRef> admit(const RunId& id, const Principal& who);
+  Task<Decisions> propose(RunRef run, const StepName& step, const std::vector<Proposal>& proposals,
+                          Instant deadline);
+  template <class Request>
+  [[nodiscard]] Result<RunRef> screen(const Request& request, const Principal& who);
+  Task<Outcomes<PrepareBlocks>> decide(const PrepareBlocks& request, RunRef run);
+  Task<Outcomes<CommitBlocks>> decide(const CommitBlocks& request, RunRef run);
+  Task<> confirm_holders(const StepName& step, const std::vector<Proposal>& proposals, Decisions& decisions,
+                         Instant came, Instant deadline);
+
+  Node& node_;
+  Presence presence_{node_};
+  Proposer& proposer_;
+  const Seals& seals_;
+  std::function<void(const RunId&)> wake_run_;
+  SeatDesk seat_desk_{node_, proposer_, std::bind_front(&CommitDesk::admit, this)};
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,64 @@
+#include "helper/core/declare.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "common/store/owners.hpp"
+#include "common/store/results.hpp"
+#include "common/store/run_order.hpp"
+#include "common/store/upkeep_files.hpp"
+#include "helper/ledger/chain.hpp"
+#include "helper/node/directory.hpp"
+
+namespace tp {
+
+Result<std::string> claim_name(Store& store, const std::string& name, const Principal& who) {
+  const Result<Ownership> taken = take_name(store, name, who.user);
+  if (!taken) return fail(taken.error());
+  for (const std::string& why : taken->shut_out) spdlog::warn("{}", why);
+  return check_owner(name, taken->owner, who).map([&] { return taken->owner; });
+}
+
+Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
+                                  const PoolName& pool, int64_t unix_ms) {
+  const RunId id = declaration.id.by_name();
+  const std::string folder = layout::name_folder(id.name);
+  const Result<std::vector<StoreEntry>> entries = store.list(folder);
+  if (!entries) return fail(entries.error());
+  const auto lacks = [&](const std::string& key) {
+    return std::ranges::count(*entries, key.substr(folder.size() + 1), &StoreEntry::name) == 0;
+  };
+  const bool is_new = lacks(layout::run_folder(id));
+  if (!is_new) {
+    // Any other run's first opener may have died before its files were durable.
+    Result<RunEntry> left = recall_run(store, id, pool);
+    if (left && (left->closed() || left->ledger.number > 0))
+      return check_owner(id.name, left->owner, who).map([&] { return std::move(*left); });
+    if (!left && left.error().code != Code::kNotFound) return left;
+  }
+
+  const auto expect_run = [&] {
+    store.expect_create(layout::declaration(id));
+    store.expect_create(layout::epoch(id, 1));
+  };
+  const bool is_free = lacks(layout::owner(id.name));
+  if (is_free && is_name_of_windows(id.name))
+    return fail(Code::kInvalid, "a name that ends as '{}' does is kept for the pool's statistics over steps",
+                id.name);
+  if (is_free) store.expect_create(layout::owner(id.name));
+  if (is_new && is_free) expect_run();
+  const Result<std::string> owner = claim_name(store, id.name, who);
+  if (!owner) return fail(owner.error());
+  if (is_new && !is_free) expect_run();  // Nothing is written under a name that is known to be another's.
+
+  const Result<uint64_t> sequence = next_sequence(store, id, *entries);
+  if (!sequence) return fail(sequence.error());
+  // The clock puts it after runs that have been moved out of the store, and tells it from one of its name.
+  const RunInfo mine{declaration, *owner, std::max(*sequence, static_cast<uint64_t>(unix_ms))};
+  Result<RunInfo> info = is_new ? declare_new_run(store, mine) : declare_run(store, mine);
+  if (!info) return fail(info.error());
+  if (const Result<> noted = enlist_if_asked(store, *info); !noted) return fail(noted.error());
+  // If another has declared it meanwhile and gone on, the create of its first link shows that.
+  return entry_of(std::move(*info), {});
+}
+
+}  // namespace tp

@@ -1,0 +1,35 @@
+// Notices that a fellow ledger member's process has ended, seconds before its lease says so. Until that
+// member is replaced, one more fault stops the ledger. It sends nothing: a dead process closes its links and
+// refuses new ones. A paused or cut-off member does neither, and is left to its lease.
+#pragma once
+
+#include "helper/node/node.hpp"
+
+namespace tp {
+
+class FellowWatch {
+ public:
+  // `on_gone` runs when a member is found gone.
+  FellowWatch(Node& node, std::function<void()> on_gone);
+
+  // Only a hint: a handover probes the members itself.
+  [[nodiscard]] bool has_gone_member(const RunEntry& run) const;
+
+ private:
+  struct Fellow {
+    LinkId link = 0;
+    int closures = 0;  // Of links in a row.
+  };
+
+  Task<> watch();
+  void add_fellows_of(const RunEntry& run);
+  void look_at(const HelperEntry& helper, Fellow& fellow);
+
+  Node& node_;
+  std::function<void()> on_gone_;
+  Bell directory_changed_;
+  std::map<Incarnation, Fellow> fellows_;
+  Scope scope_;
+};
+
+}  // namespace tp

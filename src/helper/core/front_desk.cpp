@@ -1,0 +1,80 @@
+#include "helper/core/front_desk.hpp"
+
+#include "common/async/heartbeat.hpp"
+#include "common/protocol/tuning.hpp"
+#include "common/store/results.hpp"
+
+namespace tp {
+namespace {
+
+// Nothing unless the store has this very run, finished and not deleted.
+Result<std::optional<RunUid>> find_finished(Store& store, const Declaration& declaration,
+                                            const Principal& who) {
+  const Result<bool> finished = has_file(store, layout::finished(declaration.id));
+  if (!finished || !*finished) return finished.map([](bool /*no*/) { return std::optional<RunUid>(); });
+  const Result<bool> deleted = has_file(store, layout::deleted(declaration.id));
+  const Result<RunInfo> info = deleted.and_then([&](bool) { return read_run_info(store, declaration.id); });
+  if (!info && !is_damage(info.error())) return fail(info.error());
+  if (!info || *deleted || !check_owner(declaration.id.name, info->owner, who) ||
+      !describe_difference(info->declaration, declaration).empty())
+    return std::nullopt;
+  return info->declaration.id.uid;
+}
+
+// Helpers that have failed count, since the pool is there to bear that. With the default setting it may be on
+// one machine.
+Result<> check_domains(const Directory& directory) {
+  const uint32_t failures = directory.failures();
+  std::set<std::string_view> domains;
+  for (const auto& [id, helper] : directory.helpers()) domains.insert(helper.identity.domain);
+  if (failures == 1 || domains.size() >= domains_to_bear(failures)) return {};
+  return fail(
+      Code::kUnavailable,
+      "the pool is set to bear {} failures, which takes helpers in {} failure domains, and has them in {}. "
+      "Its operator must start more, or run `tidepool failures POOL 1`",
+      failures, domains_to_bear(failures), domains.size());
+}
+
+}  // namespace
+
+FrontDesk::FrontDesk(Node& node, Opener& opener) : node_(node), opener_(opener) {
+  node_.rpc.serve<GetView>(Access::kAnyKey, [this](GetView /*request*/, const Caller& caller) {
+    if (!node_.directory.loaded())
+      return caller.refuse({Code::kUnavailable, "the helper has not reached etcd yet"});
+    node_.count("views_sent");
+    caller.reply(node_.directory.view());
+  });
+  node_.rpc.serve<Open>(Access::kAnyKey, [this](Open request, const Caller& caller) {
+    scope_.spawn(answer_open(std::move(request), caller));
+  });
+}
+
+Task<> FrontDesk::answer_open(Open request, Caller caller) {
+  const auto view = [&] {
+    const bool has_it = request.is_view_fresh || request.view == node_.directory.view_version();
+    return has_it ? View() : node_.directory.view();
+  };
+  Result<Declaration> normalized = normalize(std::move(request.declaration));
+  if (!normalized) co_return caller.refuse(normalized.error());
+  if (normalized->id.uid == RunUid::kUnknown && !node_.directory.find(normalized->id)) {
+    if (const Result<> enough = check_domains(node_.directory); !enough)
+      co_return caller.refuse(enough.error());
+  }
+  const Heartbeat heartbeat(node_.loop, caller, kMostLate);
+  const Result<RunRef> run = co_await opener_.open(*normalized, caller.principal());
+  if (!run && run.error().code == Code::kClosed) {
+    // A rank may come back to a run that a quicker one has finished.
+    constexpr Duration kStorePatience = 3s;
+    const auto looking = node_.in_store(Lane::kControl, find_finished, *normalized, caller.principal());
+    const std::optional<Result<std::optional<RunUid>>> found = co_await looking.within(kStorePatience);
+    if (!found || !*found) {
+      co_return caller.refuse({Code::kUnavailable,
+                               "the run is closed, and the store does not say whether "
+                               "its writers finished it"});
+    }
+    if (**found) co_return caller.reply(Opened{view(), ***found, true});
+  }
+  caller.reply(run.map([&](const RunRef& entry) { return Opened{view(), entry->declaration.id.uid}; }));
+}
+
+}  // namespace tp

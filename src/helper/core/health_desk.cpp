@@ -1,0 +1,59 @@
+#include "helper/core/health_desk.hpp"
+
+namespace tp {
+
+HealthDesk::HealthDesk(Node& node) : node_(node), heard_(node.loop) {
+  node_.rpc.serve<Pulse>(Access::kAnyKey, std::bind_front(&HealthDesk::on_pulse, this));
+  node_.rpc.on_link_lost([this](LinkId link) { senders_.lose(link); });
+  node_.rpc.serve<StepAges>(Access::kPoolKey, [this](const StepAges& ages, const Caller& /*caller*/) {
+    if (node_.directory.run(ages.run)) node_.traffic.inherit(StepClock(ages, node_.loop.now()));
+  });
+  node_.directory.observe([this] {
+    for (const RunId& run : node_.directory.changed_runs()) on_run_changed(run);
+  });
+  scope_.spawn(keep_time());
+}
+
+void HealthDesk::on_pulse(Pulse pulse, const Caller& caller) {
+  if (pulse.runs.size() > Pulse::kMostRuns) return caller.refuse({Code::kInvalid, "too many runs"});
+  // Operators do not ask the others for their reports, or not for long.
+  const bool is_active = node_.directory.is_active(node_.self.incarnation) && !node_.draining;
+  std::erase_if(pulse.runs, [&](const RunWait& wait) {
+    const Result<RunRef> run = node_.directory.writable_run(wait.run, caller.principal());
+    const bool waits_to_resume = !run && run.error().code == Code::kNotFound && wait.waited_ms > 0 &&
+                                 check_name("a name", wait.run.name) && check_name("a run", wait.run.run);
+    return !run && !waits_to_resume;
+  });
+  senders_.hear(caller.link(), std::move(pulse));
+  heard_.ring();
+  if (!is_active) return caller.refuse({Code::kUnavailable, "the helper is not active"});
+  caller.reply(NoReply{});
+}
+
+void HealthDesk::on_run_changed(const RunId& id) {
+  const RunRef run = node_.directory.run(id);
+  if (!run) {
+    ledgers_.erase(id);
+    return node_.traffic.forget_former_clocks(id);
+  }
+  if (run->closed()) senders_.forget(id);
+  if (std::exchange(ledgers_[id], run->ledger.id) == run->ledger.id) return;
+  const std::vector<Identity>& members = run->ledger.members;
+  for (const StepAges& ages : node_.traffic.ages(id, node_.loop.now())) {
+    for (const Identity& member : members) {
+      if (member.id != node_.self.id) node_.rpc.tell(node_.peers.link(member.address), ages);
+    }
+  }
+  if (!members.empty() && std::ranges::count(members, node_.self.id, &Identity::id) == 0)
+    node_.traffic.forget_former_clocks(id);
+}
+
+Task<> HealthDesk::keep_time() {
+  for (;;) {
+    if (senders_.empty()) co_await heard_;
+    co_await sleep(node_.loop, SenderLog::kTick);
+    senders_.tick();
+  }
+}
+
+}  // namespace tp

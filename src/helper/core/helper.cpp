@@ -1,0 +1,202 @@
+#include "helper/core/helper.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "helper/core/accountant.hpp"
+#include "helper/core/commit_desk.hpp"
+#include "helper/core/front_desk.hpp"
+#include "helper/core/health_desk.hpp"
+#include "helper/core/launch_desk.hpp"
+#include "helper/core/membership.hpp"
+#include "helper/core/operator_desk.hpp"
+#include "helper/core/service_check.hpp"
+#include "helper/core/user_reports.hpp"
+#include "helper/core/writers_desk.hpp"
+#include "helper/ledger/tombstones.hpp"
+#include "helper/relay/feed.hpp"
+#include "helper/stage/intake.hpp"
+
+namespace tp {
+
+class Helper::Parts {
+ public:
+  Parts(HelperConfig config, const HelperEnv& env)
+      : network_(env.network),
+        workers_(env.workers, env.store),
+        node_({config.id, Incarnation{env.loop.random()}, config.address, config.domain}, env.loop,
+              env.network, env.kv, workers_, workers_.gate()),
+        proof_(node_, workers_),
+        members_(node_, env.votes),
+        proposer_(node_),
+        copier_(node_),
+        depot_(node_, env.records, config.staging_bytes, config.cache_bytes,
+               {std::bind_front(&Copier::copy_elsewhere, &copier_),
+                [this] {
+                  if (intake_.credit().is_pressed()) return IntakeLoad::kPressed;
+                  return intake_.credit().is_busy() ? IntakeLoad::kLight : IntakeLoad::kIdle;
+                }}),
+        analyst_(node_, std::move(config.analysis)),
+        assembler_(node_, analyst_, config.least_early_flush),
+        keeper_(node_, members_, proposer_, assembler_, config.ledger),
+        opener_(node_, members_, keeper_, looks_),
+        seals_(config.seal_key),
+        intake_(node_, depot_, copier_, seals_, std::bind_front(&Opener::wake, &opener_)),
+        commit_desk_(node_, proposer_, seals_, std::bind_front(&Opener::wake, &opener_)),
+        front_desk_(node_, opener_),
+        operator_desk_(node_, members_, keeper_),
+        service_check_(node_, env.kv),
+        writers_desk_(node_, members_, elders_, looks_),
+        launch_desk_(node_, elders_),
+        feed_(node_, env.kv, config.feed),
+        membership_(node_, env.kv, proof_, config.failures, config.pid, std::move(config.dir)) {
+    node_.pool = std::move(config.pool);
+    node_.directory.observe([this, given = config.failures, known = FailureSetting(),
+                             tell = std::move(config.on_failures)]() mutable {
+      const FailureSetting now = std::max(given, node_.directory.failures_entry().setting);
+      if (known < now) tell(known = now);
+    });
+    node_.rpc.serve<GetHelperReport>(
+        Access::kPoolKey,
+        [this](GetHelperReport /*request*/, const Caller& caller) { caller.reply(report()); });
+    proof_.observe([this] {
+      if (proof_.refusal()) give_up(*proof_.refusal());
+    });
+  }
+
+  [[nodiscard]] bool serving() const {
+    return node_.directory.is_active(node_.self.incarnation) && !node_.draining;
+  }
+
+  [[nodiscard]] std::optional<Error> refusal() const { return refusal_; }
+
+  [[nodiscard]] bool is_alone_without_store() const { return serving() && proof_.is_alone_without_store(); }
+
+  void drain(std::function<void()> done) {
+    if (!std::exchange(node_.draining, true)) scope_.spawn(run_drain(std::move(done)));
+  }
+
+  [[nodiscard]] HelperReport report() const {
+    const Instant now = node_.loop.now();
+    HelperReport report{.runs = node_.traffic.totals(now), .clock_ms = TrafficLog::clock_ms(now)};
+    report.backlogs = node_.traffic.backlogs(now);
+    report.senders = health_desk_.senders();
+    report.id = node_.self.id;
+    for (const Stranger& peer : network_.strangers())
+      report.refused.push_back({peer.host, peer.wire_version});
+    for (const auto& [event, count] : node_.counters) report.counters.emplace(event, count);
+    const Credit& credit = intake_.credit();
+    const Exposed exposure = depot_.exposure();
+    report.gauges = {{"pieces_waiting", credit.waiting()},
+                     {"busy_seconds", to_seconds(credit.busy_time())},
+                     {"staged_bytes", depot_.held_bytes()},
+                     {"exposed_bytes", exposure.bytes},
+                     {"exposed_seconds", to_seconds(now - std::min(now, exposure.since))},
+                     {"records_bear", depot_.bears()},
+                     {"cached_bytes", depot_.cached_bytes()},
+                     {"staging_full", depot_.full()},
+                     {"store_failing", depot_.store_failing()},
+                     {"store_full", depot_.store_full()},
+                     {"ledgers", members_.size()},
+                     {"watches_etcd", feed_.watches_etcd()},
+                     {"disk_failing", depot_.disk_failing() || members_.disk_failing()}};
+    return report;
+  }
+
+  Node& node() { return node_; }
+  Assembler& assembler() { return assembler_; }
+
+ private:
+  // One that has joined may have been given blocks and votes.
+  void give_up(const Error& why) {
+    if (!membership_.may_have_joined()) {
+      refusal_ = why;
+    } else if (!node_.draining) {
+      spdlog::error("{}. It drains, and then exits", why.message);
+      drain([this, why] { refusal_ = why; });
+    }
+  }
+
+  // What keeps a draining helper from leaving, if anything does.
+  [[nodiscard]] const char* drain_obstacle() const {
+    if (!members_.recovered()) return "it is reading its disk";
+    if (intake_.has_pieces()) return "it is syncing blocks";
+    if (const char* obstacle = depot_.drain_obstacle()) return obstacle;
+    if (assembler_.is_writing()) return "it is writing a manifest";
+    if (membership_.displaced()) return nullptr;
+    if (!membership_.in_effect()) return "etcd does not answer";
+    const auto is_stuck = [this](const auto& copy) { return awaits_silent_fellow(node_, *copy); };
+    if (std::ranges::any_of(members_.all(), is_stuck)) {
+      return "neither the store nor a silent helper has heard that a ledger has moved; bring either back, or "
+             "declare the helper lost with `tidepool forget`";
+    }
+    if (!keeper_.is_free()) return "it has ledgers to hand over";
+    if (!elders_.is_free()) return "it has news to hand on";
+    return nullptr;
+  }
+
+  Task<> run_drain(std::function<void()> done) {
+    constexpr Duration kCheckPeriod = 20ms;
+    constexpr Duration kLogPeriod = 5s;
+    membership_.update();
+    depot_.drain();
+    intake_.close();
+    keeper_.drain();
+    elders_.drain();
+    Instant logged = node_.loop.now();
+    while (const char* obstacle = drain_obstacle()) {
+      if (node_.loop.now() - logged >= kLogPeriod) {
+        spdlog::warn("still draining: {}", obstacle);
+        logged = node_.loop.now();
+      }
+      co_await sleep(node_.loop, kCheckPeriod);
+    }
+    members_.close();
+    co_await membership_.leave();
+    node_.count("drained");
+    node_.loop.post(std::move(done));
+  }
+
+  const Network& network_;
+  HeldWorkers workers_;
+  Node node_;
+  StoreProof proof_;
+  Members members_;
+  Proposer proposer_;
+  Copier copier_;
+  Depot depot_;
+  Analyst analyst_;
+  Assembler assembler_;
+  Keeper keeper_;
+  Elders elders_{node_};
+  RunLooks looks_{node_};
+  Opener opener_;
+  Seals seals_;
+  Intake intake_;
+  CommitDesk commit_desk_;
+  FrontDesk front_desk_;
+  OperatorDesk operator_desk_;
+  ServiceCheck service_check_;
+  HealthDesk health_desk_{node_};
+  Accountant accountant_{node_};
+  UserReports user_reports_{node_, intake_};
+  WritersDesk writers_desk_;
+  LaunchDesk launch_desk_;
+  Feed feed_;
+  Membership membership_;
+  std::optional<Error> refusal_;
+  Scope scope_;
+};
+
+Helper::Helper(HelperConfig config, const HelperEnv& env)
+    : parts_(std::make_unique<Parts>(std::move(config), env)) {}
+Helper::~Helper() = default;
+
+bool Helper::serving() const { return parts_->serving(); }
+std::optional<Error> Helper::refusal() const { return parts_->refusal(); }
+bool Helper::is_alone_without_store() const { return parts_->is_alone_without_store(); }
+void Helper::drain(std::function<void()> done) { parts_->drain(std::move(done)); }
+HelperReport Helper::report() const { return parts_->report(); }
+Node& Helper::node() { return parts_->node(); }
+Assembler& Helper::assembler() { return parts_->assembler(); }
+
+}  // namespace tp

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "helper/node/node.hpp"
+
+namespace tp {
+
+// Answers ListLeftRuns. It leaves out deleted runs, those of other pools, and those that `who` may not see.
+Task<Result<LeftRuns>> list_left_runs(Node& node, std::string name, Principal who);
+
+}  // namespace tp

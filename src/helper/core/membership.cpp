@@ -1,0 +1,117 @@
+#include "helper/core/membership.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tp {
+namespace {
+
+constexpr Duration kJoinPause = 300ms;
+
+HelperState wanted_state(const Node& node) {
+  return node.draining ? HelperState::kDraining : HelperState::kActive;
+}
+
+std::vector<Incarnation> incarnations_before(Incarnation own, const HelperEntry& listed) {
+  constexpr size_t kMost = 8;
+  std::vector<Incarnation> former = listed.former;
+  if (listed.identity.incarnation != own) former.push_back(listed.identity.incarnation);
+  if (former.size() > kMost) former.erase(former.begin());
+  return former;
+}
+
+// The watch brings the outcome, or the entry that won instead.
+Instant retry_after(Loop& loop, const Result<KvOutcome>& outcome) {
+  return loop.now() + (outcome ? 10 : 1) * jittered(loop, kJoinPause);
+}
+
+}  // namespace
+
+Membership::Membership(Node& node, Kv& kv, StoreProof& proof, FailureSetting known, int64_t pid,
+                       std::string dir)
+    : node_(node), proof_(proof), known_(known), pid_(pid), dir_(std::move(dir)), changed_(node.loop) {
+  node_.directory.observe([this] {
+    joined_ = joined_ || node_.directory.helper(node_.self.incarnation) != nullptr;
+    changed_.ring();
+  });
+  proof_.observe([this] { changed_.ring(); });
+  kv.hold(keys::alive(node_.self.incarnation), node_.self.id);
+  scope_.spawn(maintain());
+}
+
+bool Membership::in_effect() const {
+  const HelperEntry* entry = node_.directory.helper(node_.self.incarnation);
+  return entry != nullptr && entry->state == wanted_state(node_);
+}
+
+bool Membership::is_up_to_date() const {
+  return in_effect() && node_.directory.helper(node_.self.incarnation)->anchor == proof_.anchor();
+}
+
+// Before it joins, so that no sender has a view of it that asks for too few copies.
+Task<> Membership::restore_failures() {
+  while (!node_.directory.loaded()) co_await changed_;
+  while (!leaving_ && node_.directory.failures_entry().setting < known_) {
+    const FailuresEntry entry{known_, node_.directory.failures_entry().modified};
+    const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
+    const Instant retry = retry_after(node_.loop, outcome);
+    while (node_.loop.now() < retry && node_.directory.failures_entry().modified == entry.modified)
+      co_await changed_.until(retry);
+  }
+}
+
+// Every write is conditional, so one that an earlier incarnation left in flight cannot undo a later one.
+Task<> Membership::maintain() {
+  co_await restore_failures();
+  while (!leaving_) {
+    if (!node_.directory.loaded() || is_up_to_date() || pool_is_foreign()) {
+      co_await changed_;
+      continue;
+    }
+    const HelperEntry* now = node_.directory.helper(node_.self.id);
+    if (joined_ && now != nullptr && now->identity.incarnation != node_.self.incarnation) {
+      spdlog::error("another helper, at {}, has joined as '{}'; this one takes no further part",
+                    now->identity.address, node_.self.id);
+      displaced_ = true;
+      co_return;
+    }
+    if (!joined_ && !proof_.may_join()) {
+      co_await changed_.within(kJoinPause);
+      continue;
+    }
+    HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified(), kWireVersion};
+    entry.anchor = proof_.anchor();
+    if (now != nullptr) entry.former = incarnations_before(node_.self.incarnation, *now);
+    asked_to_join_ = true;
+    const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
+    const Instant retry = retry_after(node_.loop, outcome);
+    while (node_.loop.now() < retry && modified() == entry.modified) co_await changed_.until(retry);
+  }
+}
+
+// Its helpers would send this one work, and be refused.
+bool Membership::pool_is_foreign() const {
+  const Directory& directory = node_.directory;
+  const auto is_foreign = [&](const auto& item) { return directory.is_foreign(item.second); };
+  return !joined_ && directory.ring().empty() && std::ranges::any_of(directory.helpers(), is_foreign);
+}
+
+Revision Membership::modified() const {
+  const HelperEntry* entry = node_.directory.helper(node_.self.id);
+  return entry != nullptr ? entry->modified : 0;
+}
+
+Task<> Membership::leave() {
+  leaving_ = true;
+  const std::string key = keys::helper(node_.self.id);
+  // It holds nothing now, so if etcd stays away the entry is only clutter.
+  for (int tries = 0; tries < 3 && !displaced_; ++tries) {
+    const KvTransaction removal{{{key, modified()}}, {}, {key}};
+    const Result<KvOutcome> outcome = co_await node_.transact(removal);
+    if (outcome && outcome->won) break;
+    // A write of its own may have been under way. The watch brings that.
+    co_await sleep(node_.loop, kJoinPause);
+    if (node_.directory.helper(node_.self.incarnation) == nullptr) break;
+  }
+}
+
+}  // namespace tp

@@ -1,0 +1,42 @@
+// Keeps this helper's own entry in etcd true, from joining to leaving.
+#pragma once
+
+#include "helper/core/store_proof.hpp"
+
+namespace tp {
+
+class Membership {
+ public:
+  // `known` is the setting as of its start, which it gives etcd if that has an earlier one.
+  Membership(Node& node, Kv& kv, StoreProof& proof, FailureSetting known, int64_t pid, std::string dir);
+
+  // True once etcd shows this incarnation in the state that node.draining calls for.
+  [[nodiscard]] bool in_effect() const;
+  // True if another process has joined under this helper's id. This one then stays out of the pool.
+  [[nodiscard]] bool displaced() const { return displaced_; }
+  [[nodiscard]] bool may_have_joined() const { return asked_to_join_; }
+  // Call it when node.draining has been set.
+  void update() { changed_.ring(); }
+  Task<> leave();
+
+ private:
+  Task<> maintain();
+  Task<> restore_failures();
+  [[nodiscard]] bool is_up_to_date() const;
+  [[nodiscard]] bool pool_is_foreign() const;
+  [[nodiscard]] Revision modified() const;  // Of the entry under its id.
+
+  Node& node_;
+  StoreProof& proof_;
+  FailureSetting known_;
+  int64_t pid_;
+  std::string dir_;
+  bool asked_to_join_ = false;
+  bool joined_ = false;
+  bool displaced_ = false;
+  bool leaving_ = false;
+  Bell changed_;
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,69 @@
+// Gets a run declared or brought back, and its ledger given members. Many helpers may be asked for that at
+// once, so each hands the work to the same one, which the run's name picks, and to others only when that one
+// has had its turn. Helpers that work at once do no harm: the store picks the winner.
+#pragma once
+
+#include "common/async/turns.hpp"
+#include "helper/core/keeper.hpp"
+#include "helper/core/run_looks.hpp"
+
+namespace tp {
+
+struct Arranged {
+  std::optional<Code> refusal;  // In the reply, since the errors of a call are no verdict on the run.
+  std::string message;
+  std::optional<RunEntry> run;  // Otherwise.
+  MSGPACK_DEFINE(refusal, message, run)
+};
+
+struct ArrangeRun {
+  static constexpr uint16_t kType = 81;
+  using Reply = Arranged;
+  RunId run;
+  std::optional<Declaration> declaration;  // Without one, `run` has a uid, and kClosed means removed.
+  std::string user;
+  RunUid removed{};    // Of a run of that name which the pool may still have, and the store has not.
+  uint32_t ahead = 0;  // Helpers that were asked before this one, and may still be at work.
+  MSGPACK_DEFINE(run, declaration, user, removed, ahead)
+};
+
+class Opener {
+ public:
+  Opener(Node& node, Members& members, Keeper& keeper, RunLooks& looks);
+
+  // The run, once it takes blocks. If its ledger is still parked after a few seconds, the run as it is.
+  Task<Result<RunRef>> open(Declaration declaration, Principal who);
+  // Brings back a run that has left the pool, and has a parked ledger given members, since a sender wants it.
+  // A closed run comes back closed.
+  void wake(const RunId& run);
+
+ private:
+  using Verdict = std::optional<Result<RunRef>>;
+
+  Task<> await_change(RunId run, Instant deadline);
+  void note_change(const RunId& run);
+  // Nothing while there is work to do, or to wait for.
+  [[nodiscard]] Verdict verdict(const ArrangeRun& request, Instant deadline) const;
+  Task<Result<RunRef>> pursue(ArrangeRun request);
+  Task<Result<>> delegate(const ArrangeRun& request, Instant deadline);
+  Task<> reopen(RunId run);
+  Task<> answer(ArrangeRun request, Caller caller);
+  Task<Result<RunRef>> arrange(ArrangeRun request);
+  bool gives_way(const ArrangeRun& request);
+  Task<> give_way(ArrangeRun request);
+  Task<Result<>> enter(ArrangeRun request, Instant deadline);
+
+  Node& node_;
+  Members& members_;
+  Keeper& keeper_;
+  RunLooks& looks_;
+  std::map<RunId, Signal> delegated_;  // With the opens that wait behind the one at work.
+  std::set<RunId> declaring_;
+  std::map<RunId, bool> giving_way_;  // False for a while after the others have had their time.
+  std::multimap<RunId, Bell> waiting_;
+  Turns entering_;
+  Turns pacing_;
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,302 @@
+#include "helper/core/operator_desk.hpp"
+
+#include "common/async/heartbeat.hpp"
+#include "common/store/results.hpp"
+#include "helper/core/left_listing.hpp"
+#include "helper/ledger/chain.hpp"
+#include "helper/ledger/look_up.hpp"
+#include "helper/ledger/placement.hpp"
+#include "helper/publish/holder_census.hpp"
+#include "helper/publish/recall_number.hpp"
+#include "helper/publish/settle.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kStepsShown = 8;
+constexpr Duration kPatience = 500ms;
+constexpr Duration kStoreTime = 2s;
+constexpr Duration kNumberTime = 500ms;
+constexpr Duration kCloseTime = 60s;
+constexpr Duration kLookAgain = 20ms;
+
+// Those that joined after the backup from which etcd was restored, and have not come back.
+std::set<HelperId> absent_members(const Directory& directory) {
+  std::set<HelperId> absent;
+  for (const auto& [id, run] : directory.runs()) {
+    for (const Identity& member : run->ledger.members) {
+      if (directory.helper(member.id) == nullptr) absent.insert(member.id);
+    }
+  }
+  return absent;
+}
+
+OpenStep describe_step(const Declaration& declaration, const MergedLedger& ledger, StepIndex step) {
+  const std::span<const Vote> votes = votes_in_step(ledger, step);
+  OpenStep open{.step = step, .saved = static_cast<uint32_t>(votes.size())};
+  if (declaration.writers > 0 && !votes.empty()) open.given_number = number_in(votes.front().digest);
+  for (const Slot slot : declaration.slots_in(step)) {
+    if (!std::ranges::binary_search(votes, slot, {}, &Vote::slot)) open.missing.push_back(slot);
+  }
+  return open;
+}
+
+RunStatus describe_run(const RunEntry& run, const MemberStates& states) {
+  const Declaration& declaration = run.declaration;
+  const MergedLedger ledger = merge_states(states, run.ledger.quorum());
+  RunStatus status{declaration, ledger.published, 0, {}};
+  std::set<StepIndex> steps;
+  for (const Vote& vote : ledger.votes) steps.insert(vote.step);
+  status.open_step_count = steps.size();
+  status.settling = run.ledger.kind == EpochKind::kClosing;
+  status.closed = run.closed();
+  status.sequence = run.sequence;
+  if (run.ledger.parked()) {
+    status.complete_steps = std::ranges::count_if(steps, [&](StepIndex step) {
+      return votes_in_step(ledger, step).size() == declaration.blocks_in(step);
+    });
+  }
+  if (steps.empty()) return status;
+  steps.insert(ledger.published);
+  for (const StepIndex step : steps) {
+    if (status.open_steps.size() < kStepsShown)
+      status.open_steps.push_back(describe_step(declaration, ledger, step));
+  }
+  for (const auto& state : states) {
+    if (!state || state->published != ledger.published) continue;
+    status.open_step_count = std::max(status.open_step_count, state->open_steps);
+    if (state->problem.message.empty()) continue;
+    status.open_steps.front().problem = state->problem.message;
+    status.open_steps.front().at_fault = state->problem.at_fault;
+  }
+  return status;
+}
+
+// A hint from a backup of etcd can be behind the store.
+Result<RunStatus> describe_parked(Store& store, RunEntry run) {
+  const RunId& id = run.declaration.id;
+  const Result<bool> deleted = has_file(store, layout::deleted(id));
+  if (!deleted) return fail(deleted.error());
+  if (*deleted) return fail(Code::kNotFound, "{} is deleted", to_string(id));
+  const Result<StoredRun> stored = read_run(store, id);
+  if (!stored) return fail(stored.error());
+  if (stored->is_removed()) return fail(stored->info.error());
+  if (stored->head.number > run.ledger.number) run.ledger = stored->head;
+  if (!run.ledger.parked())
+    return fail(Code::kUnavailable, "its ledger has members that etcd does not name yet");
+  Result<MergedLedger> parked = read_snapshot(store, id, run.ledger.snapshot);
+  if (!parked && parked.error().code == Code::kNotFound)  // A newer one may have taken its place.
+    return fail(Code::kUnavailable, "{}", parked.error().message);
+  if (!parked) return fail(parked.error());
+  const Result<StepIndex> published = count_published(store, id);
+  if (!published) return fail(published.error());
+  LedgerState state{.published = std::max(parked->published, *published), .votes = std::move(parked->votes)};
+  if (state.published == parked->published) state.problem = std::move(parked->problem);
+  return describe_run(run, MemberStates{std::move(state)});
+}
+
+}  // namespace
+
+OperatorDesk::OperatorDesk(Node& node, Members& members, Keeper& keeper)
+    : node_(node), members_(members), keeper_(keeper) {
+  serve(Access::kAnyKey, &OperatorDesk::pool_status);
+  serve(Access::kAnyKey, &OperatorDesk::left_runs);
+  serve(Access::kAnyKey, &OperatorDesk::run_status);
+  serve(Access::kAnyKey, &OperatorDesk::close);
+  serve(Access::kPoolKey, &OperatorDesk::forget);
+  serve(Access::kPoolKey, &OperatorDesk::set_failures);
+}
+
+template <class Request>
+void OperatorDesk::serve(Access access,
+                         Task<Result<typename Request::Reply>> (OperatorDesk::*method)(Request, Principal)) {
+  node_.rpc.serve<Request>(access, [this, method](Request request, const Caller& caller) {
+    if (!node_.directory.loaded())
+      return caller.refuse({Code::kUnavailable, "the helper has not reached etcd yet"});
+    scope_.spawn(answer((this->*method)(std::move(request), caller.principal()), caller));
+  });
+}
+
+template <class Reply>
+Task<> OperatorDesk::answer(Task<Result<Reply>> work, Caller caller) {
+  const Heartbeat heartbeat(node_.loop, caller, 100ms);
+  const Result<Reply> reply = co_await work;
+  caller.reply(reply);
+}
+
+Task<Result<PoolStatus>> OperatorDesk::pool_status(GetPoolStatus /*request*/, Principal who) {
+  std::string doubt = co_await view_check_.doubt();
+  const Directory& directory = node_.directory;
+  PoolStatus status{
+      .view = directory.view_version(), .doubt = std::move(doubt), .failures = directory.failures()};
+  for (const auto& [id, helper] : directory.helpers()) {
+    const Identity& identity = helper.identity;
+    status.helpers.push_back({id, identity.address, identity.domain, directory.state_of(helper),
+                              who.is_pool() ? helper.pid : 0, who.is_pool() ? helper.dir : ""});
+  }
+  for (const HelperId& id : absent_members(directory))
+    status.helpers.push_back({id, {}, {}, HelperState::kSilent});
+  for (const auto& [id, run] : directory.runs()) {
+    if (!check_owner(id.name, run->owner, who)) continue;
+    RunSummary& summary =
+        status.runs.emplace_back(RunSummary{id, run->owner, {}, run->closed() || directory.is_to_close(id)});
+    for (const Identity& member : run->ledger.members) {
+      summary.ledger.push_back(member.id);
+      if (directory.helper(member.incarnation) != nullptr) summary.voters.push_back(member.id);
+    }
+    summary.failures = run->ledger.failures;
+  }
+  co_return status;
+}
+
+Task<Result<LeftRuns>> OperatorDesk::left_runs(ListLeftRuns request, Principal who) {
+  return list_left_runs(node_, std::move(request.name), std::move(who));
+}
+
+Task<Result<RunRef>> OperatorDesk::find(RunId id, Principal who) {
+  if (node_.directory.find(id)) co_return node_.directory.run_for(node_.directory.resolve(id), who);
+  const auto reading = node_.in_store(Lane::kControl, recall_run, id, node_.pool);
+  std::optional<Result<RunEntry>> left = co_await reading.within(kStoreTime);
+  if (node_.directory.find(id)) co_return node_.directory.run_for(node_.directory.resolve(id), who);
+  if (!left) co_return fail(Code::kUnavailable, "the store does not answer");
+  if (!*left) co_return fail(left->error());
+  if (const Result<> allowed = check_owner(id.name, (*left)->owner, who); !allowed)
+    co_return fail(allowed.error());
+  co_return std::make_shared<const RunEntry>(std::move(**left));
+}
+
+Task<Result<RunStatus>> OperatorDesk::run_status(GetRunStatus request, Principal who) {
+  const Result<RunRef> run = co_await find(request.run, who);
+  if (!run) co_return fail(run.error());
+  Result<RunStatus> status = co_await read_ledger(*run);
+  if (!status || status->declaration.writers == 0 || status->published == 0) co_return status;
+  const Inbox<Result<int64_t>> recalled(node_.loop);
+  const auto recall = [&]() -> Task<> {
+    const Result<int64_t> number = co_await recall_number(node_, *run, status->published - 1);
+    recalled.push(number);
+  };
+  Scope recalling;
+  recalling.spawn(recall());
+  const std::optional<Result<int64_t>> number = co_await recalled.within(kNumberTime);
+  if (number && *number) status->last_number = **number;
+  co_return status;
+}
+
+Task<Result<RunStatus>> OperatorDesk::read_ledger(RunRef run) {
+  if (run->ledger.parked()) {
+    const auto reading = node_.in_store(Lane::kControl, describe_parked, *run);
+    const std::optional<Result<RunStatus>> status = co_await reading.within(kStoreTime);
+    co_return status.value_or(fail(Code::kUnavailable, "the store does not answer"));
+  }
+  const Result<MemberStates> states = co_await read_members(run);
+  if (!states) co_return fail(states.error());
+  co_return describe_run(*run, *states);
+}
+
+Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {
+  const Inbox<Answer<LedgerState>> answers(node_.loop);
+  size_t awaited = 0;
+  for (const Identity& member : run->ledger.members) {
+    const ReadLedger request{.to = {run->declaration.id, run->ledger.id, member.id},
+                             .most_steps = kStepsShown + 1};
+    const HelperEntry* now = node_.directory.helper(member.id);
+    if (now == nullptr) continue;
+    node_.ask(now->identity.address, request, kPatience, answers);
+    ++awaited;
+  }
+  MemberStates states;
+  for (; awaited > 0; --awaited) {
+    Answer<LedgerState> answer = co_await answers;
+    if (answer.result && answer.result->standing != Standing::kWiped)
+      states.emplace_back(std::move(*answer.result));
+  }
+  if (states.empty()) co_return fail(Code::kUnavailable, "no member of the run's ledger answers");
+  co_return states;
+}
+
+Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
+  const Instant deadline = node_.loop.now() + kCloseTime;
+  const Instant stuck_from = node_.loop.now() + kStoreTime;
+  while (node_.loop.now() < deadline) {
+    const Result<RunRef> found = co_await find(request.run, who);
+    if (!found) co_return fail(found.error());
+    const RunRef& run = *found;
+    const RunId& id = run->declaration.id;
+    if (run->ledger.kind == EpochKind::kClosed) {
+      co_await flush_unended(node_, run);
+      const auto recording = node_.in_store(Lane::kControl, record_epoch, id, run->ledger);
+      const std::optional<Result<>> recorded = co_await recording.until(deadline);
+      if (recorded && *recorded) co_return NoReply{};
+    } else if (run->ledger.parked() && !has_a_quorum(node_.directory)) {
+      co_return fail(Code::kInvalid, "closing an idle run takes {} active helpers; start another",
+                     quorum_to_bear(node_.directory.failures()));
+    } else if (!node_.directory.run(id)) {
+      const Result<> known = co_await take_in(node_, members_, *run);
+      if (!known) co_return fail(known.error());
+      keeper_.close(id);
+    } else if (!run->closed()) {
+      keeper_.close(id);
+      // `rm --all` can then make the room for which the ledger may be waiting.
+      const RunRef hint = node_.directory.hint(id);
+      if (hint && !hint->is_to_close && node_.loop.now() >= stuck_from) co_await ask_to_close(node_, hint);
+    }
+    co_await sleep(node_.loop, kLookAgain);
+  }
+  co_return fail(Code::kTimeout,
+                 "the run's ledger or last steps still wait for a helper or "
+                 "the store; see `tidepool status`");
+}
+
+Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request, Principal /*who*/) {
+  const std::string doubt = co_await view_check_.doubt();
+  if (!doubt.empty()) co_return fail(Code::kUnavailable, "the list of helpers may be old, since {}", doubt);
+  const HelperEntry* known = node_.directory.helper(request.helper);
+  const std::optional<Incarnation> unlisted = unlisted_holder(request.helper);
+  const HelperEntry absent{.identity = {request.helper, unlisted.value_or(Incarnation{})},
+                           .wire_version = kWireVersion};
+  const bool is_awaited = unlisted ? node_.directory.helper(*unlisted) == nullptr
+                                   : absent_members(node_.directory).contains(request.helper);
+  if (known == nullptr && is_awaited) known = &absent;
+  if (known == nullptr) co_return fail(Code::kNotFound, "the pool has no helper '{}'", request.helper);
+  if (known->state == HelperState::kLost) co_return NoReply{};
+  if (node_.directory.state_of(*known) != HelperState::kSilent) {
+    co_return fail(
+        Code::kInvalid,
+        "helper '{}' is alive, or was a few seconds ago; drain it with SIGTERM instead. If it came back "
+        "without its disk and a ledger waits for it, end it with SIGKILL and then forget it",
+        request.helper);
+  }
+  HelperEntry lost = *known;
+  lost.state = HelperState::kLost;
+  KvTransaction change = replace(lost);
+  change.unchanged.emplace_back(keys::alive(lost.identity.incarnation), 0);
+  const Result<KvOutcome> outcome = co_await node_.transact(change);
+  if (!outcome) co_return fail(outcome.error());
+  if (!outcome->won)
+    co_return fail(Code::kUnavailable, "helper '{}' has just changed; try again", request.helper);
+  co_return NoReply{};
+}
+
+Task<Result<NoReply>> OperatorDesk::set_failures(SetFailures request, Principal /*who*/) {
+  const std::string doubt = co_await view_check_.doubt();
+  if (!doubt.empty()) co_return fail(Code::kUnavailable, "the pool's setting may be old, since {}", doubt);
+  const Directory& directory = node_.directory;
+  FailuresEntry entry = directory.failures_entry();
+  entry.setting = {entry.setting.changes + 1, request.failures};
+  if (!entry.setting.is_valid())
+    co_return fail(Code::kInvalid, "a pool bears 1 to {} failures, not {}", kMostFailures, request.failures);
+  if (request.failures == directory.failures()) co_return NoReply{};
+  if (request.failures > directory.failures() &&
+      directory.domain_count() < domains_to_bear(request.failures)) {
+    co_return fail(Code::kInvalid,
+                   "bearing {} failures takes active helpers in {} failure domains, and the pool has them in "
+                   "{}; start more first",
+                   request.failures, domains_to_bear(request.failures), directory.domain_count());
+  }
+  const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
+  if (!outcome) co_return fail(outcome.error());
+  if (!outcome->won) co_return fail(Code::kUnavailable, "the pool's setting has just changed; try again");
+  co_return NoReply{};
+}
+
+}  // namespace tp

@@ -1,0 +1,97 @@
+#include "helper/core/run_looks.hpp"
+
+#include "common/store/results.hpp"
+#include "common/store/run_files.hpp"
+#include "helper/core/elders.hpp"
+
+namespace tp {
+namespace {
+
+// Between two looks, for each caller beyond the first. So a lone program never waits, and a crowd shares.
+constexpr Duration kRestForACaller = 25ms;
+constexpr Duration kReaderAnswersWithin = RunLooks::kLongestRest + 100ms;
+constexpr Duration kLongestTurnOfReader = 2s;
+constexpr size_t kMostAwaitingALook = 4096;  // Far fewer than the calls that a link may have in progress.
+
+// Past the last published step, which most likely is the one that the asker names.
+Result<StepIndex> read_end(Store& store, const RunId& id, StepIndex last) {
+  const bool is_right = has_file(store, layout::manifest(id, last)).value_or(false) &&
+                        !has_file(store, layout::manifest(id, last + 1)).value_or(true);
+  return is_right ? last + 1 : count_published(store, id);
+}
+
+Result<RunMarks> read_run_marks(Store& store, const LookAtRun& request) {
+  const RunId& id = request.run;
+  if (!request.with_marks)
+    return is_in_store(store, id).map([](bool is_there) { return RunMarks{is_there}; });
+  const Result<RunInfo> info = read_run_info(store, id);
+  if (!info) return info.error().code == Code::kNotFound ? Result<RunMarks>() : fail(info.error());
+  // In this order, since the marks are made in the other.
+  const Result<bool> closed = has_file(store, layout::closed(id));
+  const Result<bool> finished = closed.and_then([&](bool) { return has_file(store, layout::finished(id)); });
+  if (!finished) return fail(finished.error());
+  const Result<StepIndex> end = *finished && request.last ? read_end(store, id, *request.last) : 0;
+  return end.map([&](StepIndex past) { return RunMarks{true, info->owner, *closed, *finished, past}; });
+}
+
+}  // namespace
+
+RunLooks::RunLooks(Node& node) : node_(node) {
+  node_.rpc.serve<LookAtRun>(Access::kPoolKey, [this](const LookAtRun& request, const Caller& caller) {
+    enqueue(request, [caller](const Result<RunMarks>& found) { caller.reply(found); });
+  });
+}
+
+// Any helper will do. These are likely to be connected, and every helper picks the same.
+std::optional<Identity> RunLooks::reader_of(const RunId& run) const {
+  if (const RunRef entry = node_.directory.run(run)) {
+    for (const Identity& member : entry->ledger.members) {
+      if (node_.directory.is_active(member.incarnation)) return member;
+    }
+  }
+  const std::vector<Identity> elders = choose_elders(node_.directory);
+  if (elders.empty()) return std::nullopt;
+  return elders[static_cast<uint64_t>(run.uid) % elders.size()];
+}
+
+Inbox<Result<RunMarks>> RunLooks::look(LookAtRun request) {
+  const Inbox<Result<RunMarks>> found(node_.loop);
+  scope_.spawn(pursue(std::move(request), found.sink()));
+  return found;
+}
+
+// A late reader may have a hung mount, and callers that hear nothing take the run to be there. So this helper
+// then looks too, and the first to succeed answers.
+Task<> RunLooks::pursue(LookAtRun request, Done done) {
+  const std::optional<Identity> reader = reader_of(request.run);
+  if (!reader || reader->incarnation == node_.self.incarnation) co_return enqueue(request, std::move(done));
+  const Inbox<Result<RunMarks>> answers(node_.loop);
+  node_.rpc.call(node_.peers.link(reader->address), request, {kLongestTurnOfReader}, answers.sink());
+  const std::optional<Result<RunMarks>> early = co_await answers.within(kReaderAnswersWithin);
+  if (early && *early) co_return done(*early);
+  enqueue(request, answers.sink());
+  Result<RunMarks> found = co_await answers;
+  if (!found && !early) found = co_await answers;
+  done(found);
+}
+
+void RunLooks::enqueue(const LookAtRun& request, Done done) {
+  const auto [queue, is_new] = waiting_.try_emplace(request);
+  if (queue->second.size() >= kMostAwaitingALook)
+    return done(fail(Code::kTimeout, "the store does not answer"));
+  queue->second.push_back(std::move(done));
+  if (is_new) scope_.spawn(serve(request));
+}
+
+Task<> RunLooks::serve(LookAtRun request) {
+  while (!waiting_.at(request).empty()) {
+    const std::vector<Done> callers = std::exchange(waiting_.at(request), {});
+    const Result<RunMarks> found = co_await node_.in_store(Lane::kControl, read_run_marks, request);
+    const int64_t others = std::ssize(callers) - 1 + std::ssize(waiting_.at(request));
+    for (const Done& done : callers) done(found);
+    if (others > 0) co_await sleep(node_.loop, std::min(kRestForACaller * others, kLongestRest));
+  }
+  waiting_.erase(request);
+}
+
+}  // namespace tp

@@ -1,0 +1,27 @@
+// Answers FindStep. A seat ends its steps in order and with rising numbers, so a few reads find any of them.
+#pragma once
+
+#include "common/protocol/find_step.hpp"
+#include "helper/ledger/proposer.hpp"
+
+namespace tp {
+
+class SeatDesk {
+ public:
+  // Gives a run that the caller may send to, and wakes it if need be.
+  using Admit = std::function<Result<RunRef>(const RunId&, const Principal&)>;
+  SeatDesk(Node& node, Proposer& proposer, Admit admit);
+
+ private:
+  class Search;
+
+  Task<> answer(FindStep request, Caller caller);
+
+  Node& node_;
+  Proposer& proposer_;
+  Admit admit_;
+  std::map<StepName, int64_t> numbers_;  // Of published steps. A job's writers all ask for the same ones.
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,326 @@
+#include "helper/core/store_proof.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tp {
+namespace {
+
+constexpr size_t kAskedAtOnce = 3;
+constexpr int kClosuresOfAGoneAnchor = 2;
+constexpr Duration kProofPause = 200ms;
+constexpr Duration kLookPause = 500ms;
+constexpr Duration kJoinPatience = 1s;
+constexpr Duration kProofPatience = 10s;  // It ends early if the anchor changes.
+constexpr Duration kPatienceWithSilent = 300ms;
+constexpr Duration kPatienceWithLast = 5s;
+constexpr Duration kLongestWrite = 15s;  // A longer one has met an outage or a pause.
+constexpr Duration kMissedForCertain = 3s;
+
+constexpr const char* kRestarted = "the helper has restarted";
+
+// A name that does not resolve, or a machine with no route to it, says nothing of the helper there.
+bool shows_an_end(const Error& error) {
+  const auto is = [&](int number) { return error.message.ends_with(std::system_category().message(number)); };
+  return error.message == kRestarted || is(ECONNREFUSED) || is(ECONNRESET);
+}
+
+// Always a new name in a folder that exists, so that no cache can say that it is absent.
+std::string key_of(uint64_t file) { return fmt::format(".probe-{:016x}", file); }
+
+template <class Work>
+Result<> in_each_part(Store& store, const Work& work) {
+  for (Store* part : store.parts()) {
+    if (const auto done = work(*part); !done) return fail(done.error());
+  }
+  return {};
+}
+
+Result<> remove_file(Store& store, uint64_t file) {
+  return in_each_part(store, [&](Store& part) { return part.remove(key_of(file)); });
+}
+
+Result<> leave_file(Store& store, uint64_t file) {
+  return in_each_part(store, [&](Store& part) { return part.put(key_of(file), {}); });
+}
+
+Result<> find_file(Store& store, uint64_t file) {
+  return in_each_part(store, [&](Store& part) { return part.read_all(key_of(file)); });
+}
+
+// With contents, as in a helper's check at its start: a full file system takes an empty file.
+Result<> try_file(Store& store, uint64_t file) {
+  const Buffers contents{Buffer(std::string("1"))};
+  const Result<> left = in_each_part(store, [&](Store& part) { return part.put(key_of(file), contents); });
+  const Result<> removed = remove_file(store, file);
+  return left ? removed : left;
+}
+
+}  // namespace
+
+StoreProof::StoreProof(Node& node, HeldWorkers& workers)
+    : node_(node), workers_(workers), changed_(node.loop) {
+  node_.serve(this, &StoreProof::on_find);
+  node_.directory.observe([this] {
+    if (node_.directory.anchor().identity.incarnation == node_.self.incarnation)
+      anchor_ = node_.self.incarnation;
+    const Revision anchored = node_.directory.anchor().modified;
+    if (std::exchange(anchored_, anchored) != anchored) unanswered_since_.reset();
+    update();
+    if (node_.directory.helper(node_.self.incarnation) != nullptr) workers_.release();
+  });
+  scope_.spawn(keep_proved());
+  scope_.spawn(compare_with_fellows());
+}
+
+bool StoreProof::is_proved() const {
+  return anchor_ != Incarnation{} && anchor_ == node_.directory.anchor().identity.incarnation;
+}
+
+bool StoreProof::may_join() const { return is_proved() || (!missed_since_ && (put_off_ || node_.draining)); }
+
+void StoreProof::update() {
+  workers_.gate().set_open(is_proved());
+  if (is_proved()) {
+    ever_proved_ = true;
+    unanswered_since_ = missed_since_ = std::nullopt;
+  } else {
+    changed_.ring();
+  }
+  for (const auto& observer : observers_) observer();
+}
+
+// Those with a lease, or for want of them those without: they may only be cut off from etcd.
+StoreProof::Witnesses StoreProof::witnesses() const {
+  const Directory& directory = node_.directory;
+  const HelperEntry& anchor = directory.anchor();
+  Witnesses living;
+  Witnesses silent{.have_leases = false};
+  const auto add = [&](const HelperEntry& entry) {
+    const auto closures = closures_.find(entry.identity.incarnation);
+    const bool has_ended =
+        !ever_proved_ && closures != closures_.end() && closures->second >= kClosuresOfAGoneAnchor;
+    if (has_ended || entry.identity.id == node_.self.id || entry.state == HelperState::kLost) return;
+    (directory.state_of(entry) == HelperState::kSilent ? silent : living).helpers.push_back(entry.identity);
+  };
+  if (anchor.modified == 0) return silent;
+  for (const auto& [id, entry] : directory.helpers()) {
+    if (entry.anchor == anchor.identity.incarnation ||
+        entry.identity.incarnation == anchor.identity.incarnation)
+      add(entry);
+  }
+  const HelperEntry* entry = directory.helper(anchor.identity.id);
+  const bool is_joining = entry == nullptr || (entry->modified < anchor.modified &&
+                                               entry->identity.incarnation != anchor.identity.incarnation);
+  if (is_joining && directory.state_of(anchor) == HelperState::kActive) add(anchor);
+  return living.helpers.empty() ? silent : living;
+}
+
+// A helper with another store may have become the anchor while the pool was paused or cut off.
+bool StoreProof::has_larger_group() const {
+  const Incarnation current = node_.directory.anchor().identity.incarnation;
+  int64_t lead = 0;
+  for (const HelperEntry* helper : node_.directory.ring()) {
+    if (helper->anchor == current || helper->identity.incarnation == current) {
+      --lead;
+    } else if (helper->anchor == anchor_) {
+      ++lead;
+    }
+  }
+  return ever_proved_ && lead > 0;
+}
+
+// A fellow needs about as long to find a file as this helper did to write it.
+Duration StoreProof::allowing_for_store(Duration patience) const { return patience + 2 * write_time_; }
+
+// One faulty helper must not keep all others from the store.
+bool StoreProof::may_become_anchor() const {
+  const Witnesses left = witnesses();
+  if (!left.have_leases) return true;
+  return left.helpers.size() == 1 && unanswered_since_ &&
+         node_.loop.now() >= *unanswered_since_ + allowing_for_store(kPatienceWithLast);
+}
+
+Inbox<Result<>> StoreProof::in_store(Result<> (*work)(Store&, uint64_t), uint64_t file) {
+  const Inbox<Result<>> outcome(node_.loop);
+  offload(
+      workers_.unheld(), Lane::kProof,
+      [work, &store = workers_.gate().behind(), file] { return work(store, file); }, outcome);
+  return outcome;
+}
+
+void StoreProof::on_find(const FindProof& request, const Caller& caller) {
+  if (request.to != node_.self.incarnation) return caller.refuse({Code::kUnavailable, kRestarted});
+  if (request.is_own) {
+    askers_.push_back(caller);
+    if (askers_.size() == 1) scope_.spawn(try_for_askers());
+    return;
+  }
+  const auto answer = [](Inbox<Result<>> finding, Caller asker) -> Task<> {
+    using enum FindProof::Reply;
+    const Result<> found = co_await finding;
+    asker.reply(found ? kFound : found.error().code == Code::kNotFound ? kMissing : kStoreFails);
+  };
+  scope_.spawn(answer(in_store(find_file, request.file), caller));
+}
+
+Task<> StoreProof::try_for_askers() {
+  const Result<> tried = co_await in_store(try_file, node_.loop.random());
+  for (const Caller& asker : std::exchange(askers_, {}))
+    asker.reply(tried ? FindProof::Reply::kFound : FindProof::Reply::kStoreFails);
+}
+
+Task<> StoreProof::keep_proved() {
+  // Whoever sees an anchor must see its lease.
+  const HelperEntry own{.identity = node_.self, .wire_version = kWireVersion};
+  while (!refusal_) {
+    if (is_proved() || node_.directory.state_of(own) != HelperState::kActive) {
+      co_await changed_;
+      continue;
+    }
+    const Revision anchored = node_.directory.anchor().modified;
+    co_await attempt();
+    update();
+    const Instant retry = node_.loop.now() + jittered(node_.loop, kProofPause);
+    while (!is_proved() && node_.directory.anchor().modified == anchored && node_.loop.now() < retry)
+      co_await changed_.until(retry);
+  }
+}
+
+Task<> StoreProof::attempt() {
+  const uint64_t file = node_.loop.random();
+  const Result<> left = co_await write(file);
+  const HelperEntry anchor = node_.directory.anchor();
+  Verdict verdict;
+  if (left) verdict = co_await show(file);
+  const Inbox<Result<>> removal = in_store(remove_file, file);
+  if (!left) {
+    co_await join_if_all_fail(left.error());
+    unanswered_since_.reset();
+  } else if (verdict.found) {
+    anchor_ = anchor.identity.incarnation;
+  } else if (anchor.modified != node_.directory.anchor().modified) {
+    if (verdict.missed_by) missed_since_.reset();
+  } else if (verdict.missed_by ? has_larger_group() : may_become_anchor()) {
+    co_await become_anchor(anchor.modified);
+  } else if (verdict.missed_by) {
+    co_await removal.within(kProofPatience);
+    note_missing(*verdict.missed_by);
+  } else {
+    put_off_ = true;
+    unanswered_since_ = unanswered_since_.value_or(node_.loop.now());
+  }
+}
+
+Task<Result<>> StoreProof::write(uint64_t file) {
+  const Instant began = node_.loop.now();
+  const Inbox<Result<>> writing = in_store(leave_file, file);
+  for (;;) {
+    const std::optional<Result<>> left = co_await writing.within(kJoinPatience);
+    write_time_ = std::min(node_.loop.now() - began, kLongestWrite);
+    store_fails_ = !left || !*left;
+    if (!store_fails_) works_for_others_ = 0;
+    if (left) co_return *left;
+    const Error silence{Code::kTimeout, "it does not answer"};
+    co_await join_if_all_fail(silence);
+  }
+}
+
+// Blocks whose holders all lack the store would not be published, so this helper's own trouble keeps it out.
+Task<> StoreProof::join_if_all_fail(Error trouble) {
+  if (put_off_ || ever_proved_) co_return;
+  const bool works = co_await works_for_a_fellow(kJoinPatience);
+  put_off_ = !works;
+  if (std::exchange(last_trouble_, trouble.message) != trouble.message || put_off_) {
+    spdlog::warn("{}: {}",
+                 works ? "not joining, since the store fails here and works for the others"
+                       : "cannot check the store yet",
+                 trouble.message);
+  }
+  update();
+  if (works) co_await sleep(node_.loop, kJoinPatience);
+}
+
+Task<bool> StoreProof::works_for_a_fellow(Duration patience) {
+  const Answers answers(node_.loop);
+  for (size_t awaited = ask_some({.is_own = true}, patience, answers).size(); awaited > 0; --awaited) {
+    const Answer<FindProof::Reply> answer = co_await answers;
+    if (answer.result == FindProof::Reply::kFound) co_return true;
+  }
+  co_return false;
+}
+
+// For a helper that has joined in an outage. It takes two fellows to relieve it of its blocks and ledgers.
+Task<> StoreProof::compare_with_fellows() {
+  while (!ever_proved_) {
+    const Witnesses fellows = witnesses();
+    bool works = put_off_ && store_fails_ && fellows.have_leases && fellows.helpers.size() >= kCopies;
+    if (works) works = co_await works_for_a_fellow(kProofPatience);
+    works_for_others_ = works && store_fails_ ? works_for_others_ + 1 : 0;
+    co_await sleep(node_.loop, kLookPause);
+  }
+}
+
+std::vector<Identity> StoreProof::ask_some(FindProof request, Duration patience, const Answers& answers) {
+  auto [asked, have_leases] = witnesses();
+  if (asked.empty()) return {};
+  std::ranges::rotate(asked, asked.begin() + static_cast<int64_t>(node_.loop.random() % asked.size()));
+  asked.resize(std::min(asked.size(), kAskedAtOnce));
+  for (size_t i = 0; i < asked.size(); ++i) {
+    request.to = asked[i].incarnation;
+    node_.ask(asked[i].address, request, have_leases ? patience : kPatienceWithSilent, answers, i);
+  }
+  return asked;
+}
+
+// Asks a few at a time, and goes on to others at once only while they turn out to have ended.
+Task<StoreProof::Verdict> StoreProof::show(uint64_t file) {
+  const Revision anchored = node_.directory.anchor().modified;
+  Verdict verdict;
+  for (bool all_closed = true; all_closed && node_.directory.anchor().modified == anchored;) {
+    const bool have_leases = witnesses().have_leases;
+    const Answers answers(node_.loop);
+    const std::vector<Identity> asked = ask_some({.file = file}, allowing_for_store(kProofPatience), answers);
+    if (asked.empty()) break;
+    all_closed = !ever_proved_;
+    for (size_t awaited = asked.size(); awaited > 0;) {
+      const std::optional<Answer<FindProof::Reply>> answer = co_await answers.within(kProofPause);
+      if (!answer) {
+        if (verdict.missed_by || node_.directory.anchor().modified != anchored) co_return verdict;
+        unanswered_since_ = unanswered_since_.value_or(node_.loop.now());
+        if (have_leases && may_become_anchor()) co_return verdict;
+        put_off_ = put_off_ || node_.loop.now() > *unanswered_since_ + 2 * kJoinPatience;
+        continue;
+      }
+      --awaited;
+      const Result<FindProof::Reply>& reply = answer->result;
+      if (reply == FindProof::Reply::kFound) co_return Verdict{.found = true};
+      if (reply == FindProof::Reply::kMissing) verdict.missed_by = asked[answer->from];
+      const bool closed = !reply && shows_an_end(reply.error());
+      int& closures = closures_[asked[answer->from].incarnation];
+      closures = closed ? closures + 1 : 0;
+      all_closed = all_closed && closed;
+    }
+  }
+  co_return verdict;
+}
+
+Task<> StoreProof::become_anchor(Revision replaced) {
+  const std::string key(keys::kAnchor);
+  const HelperEntry own{.identity = node_.self, .wire_version = kWireVersion};
+  const KvTransaction change{.unchanged = {{key, replaced}}, .puts = {{key, serialize(own)}}};
+  const Result<KvOutcome> outcome = co_await node_.transact(change);
+  if (outcome && outcome->won && ever_proved_) node_.count("store_anchor_taken_over");
+}
+
+void StoreProof::note_missing(const Identity& fellow) {
+  unanswered_since_.reset();
+  missed_since_ = missed_since_.value_or(node_.loop.now());
+  if (node_.loop.now() < *missed_since_ + kMissedForCertain) return;
+  refusal_ = {
+      Code::kConflict,
+      fmt::format("this helper's store is not the one that the pool's running helpers use: '{}' at {} "
+                  "does not find what this one writes there. Give every helper the same store",
+                  fellow.id, fellow.address)};
+}
+
+}  // namespace tp

@@ -1,0 +1,89 @@
+// Shows that a helper has the store of the pool's other helpers, and not another one or a copy. One helper,
+// the anchor, names itself in etcd. Any other writes a new file, which the anchor or a helper that has done
+// the same must find. Until then its gate is shut. When the anchor changes, all begin again.
+#pragma once
+
+#include "helper/core/store_gate.hpp"
+#include "helper/node/node.hpp"
+
+namespace tp {
+
+struct FindProof {
+  static constexpr uint16_t kType = 100;
+  enum class Reply : uint8_t { kFound, kMissing, kStoreFails };
+  Incarnation to{};
+  uint64_t file = 0;
+  bool is_own = false;  // The helper writes a file itself, to show whether its store works.
+  MSGPACK_DEFINE(to, file, is_own)
+};
+
+class StoreProof {
+ public:
+  StoreProof(Node& node, HeldWorkers& workers);
+
+  // The anchor whose store this helper has shown itself to have, if any.
+  [[nodiscard]] Incarnation anchor() const { return anchor_; }
+  // A helper joins without its proof if its fellows' store fails too, since it can still hold blocks.
+  [[nodiscard]] bool may_join() const;
+  // Set once it is certain that this helper has another store.
+  [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
+  // True while it has never had the store, and that has worked for its fellows for some time. It should then
+  // not be in the pool: blocks and ledgers that only such helpers have cannot be published.
+  [[nodiscard]] bool is_alone_without_store() const { return works_for_others_ >= kLooksAtOthers; }
+  // `observer` runs when one of those may have changed.
+  void observe(std::function<void()> observer) { observers_.push_back(std::move(observer)); }
+
+ private:
+  static constexpr int kLooksAtOthers = 8;
+
+  struct Witnesses {
+    std::vector<Identity> helpers;
+    bool have_leases = true;
+  };
+  using Answers = Inbox<Answer<FindProof::Reply>>;
+  struct Verdict {
+    bool found = false;
+    std::optional<Identity> missed_by;
+  };
+
+  [[nodiscard]] bool is_proved() const;
+  [[nodiscard]] Witnesses witnesses() const;
+  [[nodiscard]] Duration allowing_for_store(Duration patience) const;
+  [[nodiscard]] bool may_become_anchor() const;
+  [[nodiscard]] bool has_larger_group() const;
+  void update();
+  Task<> keep_proved();
+  Task<> attempt();
+  Task<Result<>> write(uint64_t file);
+  Task<> join_if_all_fail(Error trouble);
+  Task<bool> works_for_a_fellow(Duration patience);
+  Task<> compare_with_fellows();
+  std::vector<Identity> ask_some(FindProof request, Duration patience, const Answers& answers);
+  Task<Verdict> show(uint64_t file);
+  Task<> become_anchor(Revision replaced);
+  void note_missing(const Identity& fellow);
+  void on_find(const FindProof& request, const Caller& caller);
+  Task<> try_for_askers();
+  Inbox<Result<>> in_store(Result<> (*work)(Store&, uint64_t), uint64_t file);
+
+  Node& node_;
+  HeldWorkers& workers_;
+  Incarnation anchor_{};
+  bool ever_proved_ = false;
+  bool put_off_ = false;
+  bool store_fails_ = false;    // At its last write.
+  int works_for_others_ = 0;    // Looks in a row, since then.
+  std::vector<Caller> askers_;  // They share one try of this helper's store.
+  std::string last_trouble_;
+  Revision anchored_ = 0;
+  Duration write_time_{0};                   // Of its last file.
+  std::optional<Instant> unanswered_since_;  // While its own store works, and the anchor stays the same.
+  std::optional<Instant> missed_since_;
+  std::map<Incarnation, int> closures_;
+  std::optional<Error> refusal_;
+  std::vector<std::function<void()>> observers_;
+  Bell changed_;
+  Scope scope_;
+};
+
+}  // namespace tp

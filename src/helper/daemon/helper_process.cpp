@@ -1,0 +1,199 @@
+#include "helper/daemon/helper_process.hpp"
+
+#include <malloc.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdlib>
+#include <thread>
+
+#include "common/async/task.hpp"
+#include "common/base/machine.hpp"
+#include "common/net/event_loop.hpp"
+#include "helper/daemon/addresses.hpp"
+#include "helper/daemon/late_store.hpp"
+#include "helper/daemon/owner_desk.hpp"
+#include "helper/daemon/restart.hpp"
+#include "helper/daemon/revocations.hpp"
+#include "helper/daemon/stop_signals.hpp"
+#include "helper/disk/segment_journal.hpp"
+#include "helper/publish/assembler.hpp"
+#include "helper/upkeep/dean.hpp"
+#include "helper/upkeep/visitor.hpp"
+#include "operator/admin/services.hpp"
+#include "operator/local/helper_folder.hpp"
+
+namespace tp {
+namespace {
+
+namespace fs = std::filesystem;
+using local::Phase;
+
+constexpr uint64_t kRecordSegmentBytes = uint64_t{16} << 20;
+constexpr uint64_t kLeastSegments = 32;  // In the staging space, so that the last few fit in its margin.
+constexpr uint64_t kVoteSegmentBytes = uint64_t{1} << 20;
+constexpr Duration kStorePatience = 2s;
+
+void tune_process() {
+  raise_descriptor_limit();
+  // A closed log pipe or a file past its limit is an error to handle, not a reason to die.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  // The first touch of fresh memory is slower than the codec. So block-sized buffers come from one heap that
+  // all threads share, and only what is free at its top beyond a few of them goes back to the kernel.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  mallopt(M_ARENA_MAX, 1);
+}
+
+// Makes the folder this process's own, and fills in all of the configuration but the address.
+Result<> take_identity(HelperConfig& config) {
+  config.dir = fs::weakly_canonical(fs::absolute(config.dir));
+  config.pid = getpid();
+  if (config.domain.empty()) config.domain = host_name();
+  const HelperId fresh = host_name() + "-" + key_to_hex(random_key()).substr(0, 10);
+  return local::claim_helper_folder(config.dir, config.id, fresh).map([&](const HelperId& id) {
+    config.id = id;
+  });
+}
+
+// Sets `advertised` to the whole address that others are to use.
+Result<std::unique_ptr<Network>> listen(EventLoop& loop, const PoolFile& pool, const AddressOptions& wanted,
+                                        Address& advertised) {
+  const Result<AddressPlan> plan = plan_addresses(wanted, pool.seeds, network_facts());
+  if (!plan) return fail(plan.error());
+  Result<EventLoop::Listening> listening;
+  for (const uint16_t port : plan->listen_ports) {
+    listening = loop.listen(fmt::format("{}:{}", plan->listen_host, port), pool.credentials.key);
+    if (listening) break;
+  }
+  if (!listening) return fail(listening.error());
+  const uint16_t port = plan->advertised_port != 0 ? plan->advertised_port : listening->port;
+  advertised = fmt::format("{}:{}", plan->advertised_host, port);
+  return std::move(listening->network);
+}
+
+Task<> announce_when_serving(EventLoop& loop, const Helper& helper, const HelperConfig& config,
+                             const bool& leaving) {
+  Instant remind = loop.now() + 5s;
+  while (!helper.serving()) {
+    co_await sleep(loop, 20ms);
+    if (leaving || loop.now() < remind) continue;
+    spdlog::warn("not yet in the pool; is etcd reachable?");
+    remind = loop.now() + 30s;
+  }
+  local::announce_phase(config.dir, Phase::kServing);
+  spdlog::info("serving as {} at {}, in domain {}", config.id, config.address, config.domain);
+}
+
+Task<> stop_when_refused(EventLoop& loop, const Helper& helper) {
+  while (!helper.refusal()) co_await sleep(loop, 500ms);
+  loop.stop();
+}
+
+Task<> drain_when_unfit(Loop& loop, const LateStore& store, std::function<void()> drain) {
+  while (!store.refusal()) co_await sleep(loop, 500ms);
+  drain();
+}
+
+// The new incarnation waits outside the pool, like any other that starts without the store.
+Task<> stand_aside_without_store(EventLoop& loop, Helper& helper, const bool& leaving) {
+  while (!helper.is_alone_without_store()) co_await sleep(loop, 100ms);
+  spdlog::warn("the store is back for the other helpers and not for this one, which drains and waits for it");
+  helper.drain([&] { leaving ? loop.stop() : restart_process("drained for want of the store"); });
+}
+
+// Only work that must come to an end counts.
+Task<> show_headway(const HelperEnv& env, const Helper& helper, std::string dir) {
+  for (uint64_t shown = 0;;) {
+    co_await sleep(env.loop, 250ms);
+    HelperReport report = helper.report();
+    const uint64_t done = report.counters["packs_written"] + report.counters["steps_published"];
+    if (std::exchange(shown, done) == done) continue;
+    const Inbox<bool> written(env.loop);
+    offload(
+        env.workers, Lane::kControl, [dir] { return local::announce_headway(dir); }, written);
+    co_await written;
+  }
+}
+
+Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& store, const HelperEnv& env) {
+  Helper helper(config, env);
+  Revocations revocations(helper.node(), env.network, store, config.dir);
+  OwnerDesk owner_desk(helper.node());
+  upkeep::Dean dean(helper.node());
+  upkeep::Visitor visitor(helper.node());
+  helper.assembler().on_upkeep_due = std::bind_front(&upkeep::Dean::note_published, &dean);
+  bool leaving = false;
+  Scope scope;
+  const auto drain = [&] {
+    if (std::exchange(leaving, true)) return;
+    local::announce_phase(config.dir, Phase::kDraining);
+    helper.drain([&] { loop.stop(); });
+    scope.spawn(show_headway(env, helper, config.dir));
+  };
+  const StopSignals signals(loop, drain);
+  scope.spawn(drain_when_unfit(loop, store, drain));
+  scope.spawn(stand_aside_without_store(loop, helper, leaving));
+  scope.spawn(announce_when_serving(loop, helper, config, leaving));
+  scope.spawn(stop_when_refused(loop, helper));
+  loop.run();
+  if (const std::optional<Error> refusal = helper.refusal()) return fail(*refusal);
+  local::announce_phase(config.dir, Phase::kDrained);
+  spdlog::info("drained; {} may be deleted", config.dir);
+  // Nothing here is needed any more, so a thread that hangs on the disk or in the store is not waited for.
+  std::thread([] {
+    std::this_thread::sleep_for(2s);
+    std::_Exit(0);
+  }).detach();
+  if (const std::optional<Error> refusal = store.refusal()) return fail(*refusal);
+  return {};
+}
+
+}  // namespace
+
+Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) {
+  StopSignals::block();
+  tune_process();
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("helper"));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
+  spdlog::cfg::load_env_levels();
+  if (pool.etcd_endpoints.empty()) return fail(Code::kInvalid, "the pool file lists no etcd endpoints");
+  HelperConfig& config = options.config;
+  config.feed.seeds = pool.seeds;
+  config.seal_key = derive_seal_key(pool.credentials.key);
+  if (Result<> taken = take_identity(config); !taken) return taken;
+  config.failures =
+      std::max(FailureSetting{.failures = pool.failures}, local::remembered_failures(config.dir));
+  // On the loop's thread, so that changes are written in order. A pool sees very few.
+  config.on_failures = [dir = config.dir](FailureSetting setting) {
+    spdlog::info("the pool is set to bear {} failures", setting.failures);
+    if (const Result<> kept = local::remember_failures(dir, setting); !kept)
+      spdlog::warn(kept.error().message);
+  };
+
+  LateStore store(pool);
+  store.await_first_try(kStorePatience);
+  if (const std::optional<Error> refusal = store.refusal()) return fail(*refusal);
+  const std::unique_ptr<EventLoop> loop = EventLoop::create();
+  const auto records =
+      open_segment_journal(*loop, fs::path(config.dir) / "records",
+                           std::min(kRecordSegmentBytes, config.staging_bytes / kLeastSegments));
+  if (!records) return fail(records.error());
+  const auto votes = open_segment_journal(*loop, fs::path(config.dir) / "votes", kVoteSegmentBytes);
+  if (!votes) return fail(votes.error());
+  const Result<std::unique_ptr<Network>> network =
+      listen(*loop, pool, {options.listen, config.address, options.interface}, config.address);
+  if (!network) return fail(network.error());
+  EtcdConfig etcd = etcd_config(pool);
+  // Only a new incarnation weighs its disk against etcd.
+  etcd.on_gone_back = [] { restart_process("etcd has been emptied or restored"); };
+  const std::unique_ptr<Kv> kv = open_etcd(*loop, std::move(etcd));
+  const std::unique_ptr<Workers> workers = loop->workers();
+  return serve(*loop, config, store, {*loop, **network, *kv, *workers, store, **records, **votes});
+}
+
+}  // namespace tp

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <filesystem>
+
+#include "common/store/durable_folders.hpp"
+#include "helper/disk/catalog.hpp"
+
+namespace tp::disk {
+
+// The files of one journal, locked against other processes. Every call blocks; any thread may make it.
+class SegmentFolder {
+ public:
+  static Result<SegmentFolder> open(const std::filesystem::path& path);
+
+  // Refuses a folder with a segment of another format version.
+  [[nodiscard]] Result<std::vector<Salt>> list() const;
+  struct Recovered {
+    std::vector<FoundEntry> entries;
+    size_t unreadable_pages = 0;  // They count as damaged.
+    uint64_t file_bytes = 0;
+  };
+  // Also syncs the file: its writer may have died before it did.
+  [[nodiscard]] Result<Recovered> recover(Salt segment) const;
+  [[nodiscard]] Result<Buffer> read(const Place& place) const;
+  [[nodiscard]] Result<> probe(const Place& place) const;
+  void remove(Salt segment) const;
+  // True if less than an eighth of the file system is free, and less than 256 MiB.
+  [[nodiscard]] bool is_short_of_space() const;
+  // A segment's room comes back only once all its records are in the store, which may share the disk. So what
+  // is kept free must have room for a segment of each helper.
+  [[nodiscard]] uint64_t fitting_segment_bytes(uint64_t wanted) const;
+
+  [[nodiscard]] const Descriptor& descriptor() const { return *folder_; }
+  [[nodiscard]] tl::unexpected<Error> failure(std::string_view action, Salt segment,
+                                              std::error_code error) const;
+
+ private:
+  SegmentFolder(std::filesystem::path path, DurableFolders::Folder folder)
+      : path_(std::move(path)), folder_(std::move(folder)) {}
+
+  std::filesystem::path path_;
+  DurableFolders::Folder folder_;
+};
+
+}  // namespace tp::disk

@@ -1,0 +1,17 @@
+// The real Journal: a folder of segment files, written by one thread while others sync what it wrote before.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "common/env/journal.hpp"
+#include "common/env/loop.hpp"
+
+namespace tp {
+
+// Creates or recovers the folder; blocks. `loop.post()` must be thread-safe. A larger entry than
+// `segment_bytes` gets a segment of its own.
+Result<std::unique_ptr<Journal>> open_segment_journal(Loop& loop, const std::filesystem::path& folder,
+                                                      uint64_t segment_bytes);
+
+}  // namespace tp

@@ -1,0 +1,294 @@
+#include "helper/hold/depot.hpp"
+
+#include "common/async/heartbeat.hpp"
+#include "helper/hold/held_steps.hpp"
+#include "helper/hold/vouching.hpp"
+
+namespace tp {
+namespace {
+
+constexpr const char* kNotThisHelper = "another helper has its address";
+
+}  // namespace
+
+Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes, DepotHooks hooks)
+    : node_(node),
+      holdings_(node, journal, disk_bytes, cache_bytes),
+      stripes_(node, journal),
+      disk_watch_(node, journal, "records", [this] { return any_entry(); }),
+      presence_(node),
+      write_back_(node, holdings_, stripes_, std::move(hooks.intake_load)),
+      watchlist_(node, holdings_, write_back_),
+      watch_(node, holdings_, write_back_, watchlist_, presence_),
+      parity_watch_(node, holdings_, stripes_, presence_),
+      take_over_(node, holdings_, stripes_, watchlist_),
+      repair_(node, holdings_, stripes_, presence_, watchlist_, take_over_, std::move(hooks.copy_elsewhere),
+              [this] { return write_back_.is_stuck(); }),
+      rebuilder_(node, holdings_, stripes_, presence_, take_over_) {
+  stripes_.on_change = [this] {
+    parity_watch_.start();
+    rebuilder_.wake();
+  };
+  stripes_.on_doubt = watchlist_.on_change = [this] { repair_.wake(); };
+  presence_.on_doubt = [this] {
+    watch_.look_now();
+    parity_watch_.look_now();
+    repair_.wake();
+  };
+  // It has forgotten its partners. But many such records were stored long ago, and are dropped at once.
+  holdings_.on_recovered = [this](Held& held) {
+    watchlist_.add(held, node_.loop.now() + kStoresTurn);
+    repair_.note_bare();
+  };
+  node_.directory.observe([this, failures = uint32_t{0}]() mutable {
+    if (!node_.directory.loaded()) return;
+    const uint32_t before = std::exchange(failures, node_.directory.failures());
+    if (before > 0 && failures > before) note_raise();
+    if (failures != before) repair_.wake();
+  });
+  serve_held_steps(node_, holdings_);
+  node_.serve(this, &Depot::on_flush);
+  node_.serve(this, &Depot::on_still_holding);
+  node_.serve(this, &Depot::on_fetch);
+  node_.serve(this, &Depot::on_given_up);
+  node_.serve(this, &Depot::on_are_you_there);
+  node_.serve(this, &Depot::on_can_you_give);
+  node_.serve(this, &Depot::on_take_stripe);
+}
+
+void Depot::note_refusal() {
+  const bool is_news = !holdings_.crowded();
+  holdings_.note_refusal();
+  if (is_news) write_back_.wake();
+}
+
+void Depot::note_raise() {
+  watchlist_.add_all();
+  for (const auto& [step, stripes] : stripes_.by_step()) {
+    for (const StripeRef& stripe : stripes) stripe->is_outdated = stripe->fellows.empty();
+  }
+}
+
+std::optional<Journal::EntryId> Depot::any_entry() const {
+  for (const auto& [step, batch] : holdings_.batches()) {
+    for (const auto& [version, held] : batch) {
+      if (held->entry) return held->entry;
+    }
+  }
+  return stripes_.by_step().empty() ? std::nullopt : stripes_.by_step().begin()->second.front()->entry;
+}
+
+bool Depot::is_late(const StepName& step) const {
+  const auto gap = node_.gaps.find(step.run);
+  return gap != node_.gaps.end() && gap->second == step.step;
+}
+
+// Later steps can leave neither the staging space nor a full store until this one has its blocks. On a disk
+// that is nearly full they come a few at a time, so that there is room to store each.
+bool Depot::takes_late(const StepName& step) const {
+  if (!is_late(step)) return false;
+  return !full_for_repairs() || (holdings_.only_disk_is_short() && !holdings_.batches().contains(step));
+}
+
+std::function<void(Result<>)> Depot::admit(const StepName& step, std::function<void(Result<>)> done) {
+  const auto refusal = [](const char* why) {
+    return Result<>(fail(Code::kUnavailable, "the helper {}", why));
+  };
+  // A disk that has just recovered may be the only place for a copy. Partners do not count on it yet.
+  const bool is_full = holdings_.disk_full() && !(is_late(step) && holdings_.only_disk_is_short());
+  if (node_.draining || disk_watch_.fails_now() || is_full) {
+    const char* const trouble = disk_watch_.fails_now() ? "has a failing disk" : "has no staging space left";
+    const Result<> refused = refusal(node_.draining ? "is draining" : trouble);
+    node_.loop.post([refused, done = std::move(done)] { done(refused); });
+    return nullptr;
+  }
+  return [this, refusal, done = std::move(done)](const Result<>& synced) {
+    done(node_.draining ? refusal("is draining") : synced);
+  };
+}
+
+void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done) {
+  auto on_synced = admit({records.front().run, records.front().header.step}, std::move(done));
+  if (!on_synced) return;
+  watch_.await_placing(holdings_.add(std::move(records), std::move(on_synced)));
+  if (holdings_.crowded()) write_back_.wake();
+}
+
+void Depot::hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners) {
+  auto on_synced = admit({stripe.run, stripe.members.front().header.step}, std::move(done));
+  if (!on_synced) return;
+  node_.count("stripes_held");
+  stripes_.add(stripe, partners, std::move(on_synced));
+  if (holdings_.crowded()) write_back_.wake();
+}
+
+void Depot::placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders,
+                   size_t parities) {
+  Holders partners = holders;
+  if (holders.size() > kMaxHolders || std::erase(partners, node_.self.incarnation) == 0) return;
+  if (parities > partners.size()) return stripes_.note_fellows(step, keys, partners);
+  std::vector<HeldRef> records = holdings_.find(step, keys);
+  std::erase_if(records, [](const HeldRef& held) { return !held->entry; });
+  if (records.empty()) return;
+  const Holders with_copies(partners.begin(), partners.end() - static_cast<ptrdiff_t>(parities));
+  for (const HeldRef& held : records) {
+    held->add_partners(with_copies);
+    for (uint32_t row = 0; row < parities; ++row) held->add_parity(partners[with_copies.size() + row], row);
+  }
+  assign(step, records, holders.front());
+  watch_.watch(partners);
+}
+
+void Depot::assign(const StepName& step, std::span<const HeldRef> records, Incarnation packer) {
+  const bool packs = packer == node_.self.incarnation;
+  for (const HeldRef& held : records) {
+    if (held->role == Held::Role::kPacker) continue;
+    if (packs) {
+      held->fresh = held->role == Held::Role::kUnplaced;
+      held->packer = {};
+    } else {
+      held->role = Held::Role::kBackup;
+      held->packer = packer;
+      holdings_.uncache(*held);
+    }
+  }
+  if (packs) write_back_.take(step, records);
+}
+
+bool Depot::can_answer(const HelperId& to, const Caller& caller) const {
+  if (to == node_.self.id && holdings_.recovered()) return true;
+  caller.refuse(
+      {Code::kUnavailable, to == node_.self.id ? "the helper is reading its disk" : kNotThisHelper});
+  return false;
+}
+
+bool Depot::can_vouch(Incarnation to, const Caller& caller) const {
+  if (to == node_.self.incarnation && !disk_failing()) return true;
+  caller.refuse({Code::kUnavailable, to == node_.self.incarnation ? "its disk fails" : kNotThisHelper});
+  return false;
+}
+
+void Depot::on_flush(const Flush& request, const Caller& caller) {
+  if (!can_answer(request.to, caller)) return;
+  if (request.need != Need::kAwaited || !rebuilder_.want(request)) return write_back_.flush(request, caller);
+  node_.count("stripe_flushed_on_request");
+  write_back_.start_flush(request);
+  scope_.spawn(rebuild_and_flush(request, caller));
+}
+
+Task<> Depot::rebuild_and_flush(Flush request, Caller caller) {
+  const Heartbeat heartbeat(node_.loop, caller, kWritingHeartbeat);
+  const Result<> rebuilt = co_await rebuilder_.await(request);
+  rebuilt ? write_back_.flush(request, caller) : caller.refuse(rebuilt.error());
+}
+
+void Depot::on_still_holding(const StillHolding& question, const Caller& caller) {
+  if (!can_answer(question.to, caller)) return;
+  StillHolding::Reply reply{.store_failing = write_back_.is_stuck()};
+  if (question.rows.size() != question.records.size())
+    return caller.refuse({Code::kInvalid, "each record needs the row of its parity"});
+  std::map<StepName, std::vector<HeldRef>> by_step;
+  auto row = question.rows.begin();
+  for (const auto& [step, version] : question.records) {
+    const HeldRef held = holdings_.find(step, version);
+    reply.held.push_back(held && held->entry);
+    if (reply.held.back()) by_step[step].emplace_back(held)->add_parity(question.from, *row);
+    reply.copies.push_back(held ? held->partners_with_copies().size() : 0);
+    ++row;
+  }
+  for (const auto& [step, records] : by_step) {
+    assign(step, records, node_.self.incarnation);
+    if (question.hurry) write_back_.take_now(step, {});
+  }
+  if (!by_step.empty()) watch_.watch({question.from});
+  caller.reply(reply);
+}
+
+void Depot::on_fetch(const FetchRecord& request, const Caller& caller) {
+  if (!can_answer(request.to, caller)) return;
+  if (request.parity_of)
+    return scope_.spawn(answer_fetch(stripes_.find(request.step, *request.parity_of), caller));
+  scope_.spawn(answer_fetch(holdings_.find(request.step, request.record), caller));
+}
+
+Task<> Depot::answer_fetch(StripeRef held, Caller caller) {
+  if (!held) co_return caller.refuse({Code::kNotFound, "the helper cannot give the parity"});
+  const Result<Stripe> stripe = co_await stripes_.load(held);
+  stripe ? caller.reply_with_payload(encode_stripe(*stripe)) : caller.refuse(stripe.error());
+}
+
+Task<> Depot::answer_fetch(HeldRef held, Caller caller) {
+  std::vector<HeldRef> records;
+  if (held && held->entry) records.push_back(held);
+  const Loaded loaded = co_await holdings_.load(std::move(records));
+  if (loaded.records.empty()) co_return caller.refuse({Code::kNotFound, "the helper cannot give the record"});
+  caller.reply_with_payload(encode_record(loaded.records.front()));
+}
+
+void Depot::on_given_up(const GivenUp& notice, const Caller& /*caller*/) {
+  if (!notice.heirs.empty()) stripes_.note_safe(notice.step, notice.records, notice.heirs);
+  Holders heirs = notice.heirs;
+  std::erase(heirs, node_.self.incarnation);
+  // A partner that has completed a repair may not know who else has a parity.
+  const bool is_repair = heirs.size() < notice.heirs.size() && std::ranges::count(heirs, notice.from) > 0;
+  std::map<Address, std::vector<RecordVersion>> of_parity;
+  std::vector<HeldRef> records;
+  for (const RecordVersion& version : notice.records) {
+    const HeldRef held = holdings_.find(notice.step, version);
+    if (!held || !held->entry) continue;
+    std::erase(held->partners, notice.from);
+    held->add_partners(heirs);
+    if (held->packer == notice.from) held->packer = heirs.empty() ? Incarnation{} : heirs.front();
+    records.push_back(held);
+    for (const auto& [holder, row] : held->parities) {
+      if (const HelperEntry* helper = is_repair ? node_.directory.helper(holder) : nullptr)
+        of_parity[helper->identity.address].push_back(version);
+    }
+  }
+  for (auto& [address, versions] : of_parity)
+    node_.rpc.tell(node_.peers.link(address),
+                   GivenUp{notice.step, std::move(versions), notice.from, notice.heirs});
+  if (records.empty()) return;
+  heirs.empty() ? watchlist_.rescue(notice.step, records) : watch_.watch(heirs);
+}
+
+void Depot::on_are_you_there(const AreYouThere& question, const Caller& caller) {
+  caller.expedite_next();
+  if (can_vouch(question.to, caller)) caller.reply(AreYouThere::Reply{stripes_.has_had_any()});
+}
+
+void Depot::on_can_you_give(const CanYouGive& question, const Caller& caller) {
+  if (can_vouch(question.to, caller))
+    scope_.spawn(answer_can_give(node_, presence_, holdings_, stripes_, question, caller));
+}
+
+void Depot::on_take_stripe(const TakeStripe& request, const Caller& caller, const Buffer& payload) {
+  if (request.to != node_.self.incarnation) return caller.refuse({Code::kUnavailable, kNotThisHelper});
+  const Result<Stripe> stripe = decode_stripe(payload);
+  if (!stripe) return caller.refuse(stripe.error());
+  const auto answer = [caller](const Result<>& synced) {
+    caller.reply(synced.map([] { return NoReply(); }));
+  };
+  hold(*stripe, answer, request.partners);
+}
+
+void Depot::drain() {
+  for (const StepName& step : holdings_.steps()) {
+    const std::vector<HeldRef> records = holdings_.of(step);
+    for (const HeldRef& held : records) {
+      if (!held->entry) holdings_.drop(held);  // Nobody counts on it, and its disk may be stuck.
+    }
+    write_back_.take_now(step, records);
+  }
+  repair_.wake();
+}
+
+const char* Depot::drain_obstacle() const {
+  if (!holdings_.recovered()) return "it is reading its disk";
+  if (!holdings_.batches().empty()) return "neither the store nor other helpers have taken its records";
+  if (!stripes_.by_step().empty()) return "it holds parity for records that are not yet safe without it";
+  if (write_back_.writing() || rebuilder_.writing()) return "it is writing to the store";
+  return nullptr;
+}
+
+}  // namespace tp

@@ -1,0 +1,87 @@
+// Keeps records from their arrival until they are in the store.
+#pragma once
+
+#include "helper/hold/parity_watch.hpp"
+#include "helper/hold/partner_watch.hpp"
+#include "helper/hold/rebuilder.hpp"
+#include "helper/hold/repair.hpp"
+#include "helper/node/disk_watch.hpp"
+
+namespace tp {
+
+class Depot {
+ public:
+  Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes, DepotHooks hooks);
+
+  // Records of one step, with one sync for all. `done` runs later, once every one is synced here, or with an
+  // error. One that is held already counts once it is synced. A helper that drains, or whose disk is full or
+  // fails, takes none.
+  void hold(std::vector<Record> records, std::function<void(Result<>)> done);
+  // The same for a stripe's parity, which `partners` have too.
+  void hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners = {});
+  // The sender's word on who has synced these records; the first packs. It may come twice, be wrong or never
+  // come, so it decides only who writes them first. The caller checks that the sender may write to the run.
+  void placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders,
+              size_t parities = 0);
+  // Then senders should get no more room.
+  [[nodiscard]] bool full() const { return holdings_.full(); }
+  // Then other helpers get none either, for records that are saved already.
+  [[nodiscard]] bool full_for_repairs() const { return holdings_.full_for_repairs(); }
+
+  // A piece has been refused for want of room, so what it holds must not wait.
+  void note_refusal();
+
+  // Writes all that it holds. Call it once node.draining is set.
+  void drain();
+  // What keeps a draining helper from leaving, or null.
+  [[nodiscard]] const char* drain_obstacle() const;
+
+  [[nodiscard]] const Holdings& holdings() const { return holdings_; }
+  [[nodiscard]] uint64_t held_bytes() const { return holdings_.held_bytes() + stripes_.held_bytes(); }
+  [[nodiscard]] uint64_t cached_bytes() const { return holdings_.cached_bytes(); }
+  [[nodiscard]] Exposed exposure() const { return repair_.exposure(); }
+  // How many further failures all that it holds would survive, up to the pool's setting.
+  [[nodiscard]] uint32_t bears() const { return holdings_.recovered() ? repair_.bears() : 0; }
+  [[nodiscard]] bool disk_failing() const { return disk_watch_.fails(); }
+  // True if packs wait behind this step, and there is room for its blocks that others do not get.
+  [[nodiscard]] bool takes_late(const StepName& step) const;
+  [[nodiscard]] bool store_failing() const { return write_back_.store_failing(); }
+  [[nodiscard]] bool store_full() const { return write_back_.store_full(); }
+
+ private:
+  [[nodiscard]] bool is_late(const StepName& step) const;
+  [[nodiscard]] std::optional<Journal::EntryId> any_entry() const;
+  void note_raise();
+  // Empty if it has refused. Otherwise what to call once the bytes are synced.
+  std::function<void(Result<>)> admit(const StepName& step, std::function<void(Result<>)> done);
+  void assign(const StepName& step, std::span<const HeldRef> records, Incarnation packer);
+  // False if it has refused the call.
+  [[nodiscard]] bool can_answer(const HelperId& to, const Caller& caller) const;
+  [[nodiscard]] bool can_vouch(Incarnation to, const Caller& caller) const;
+  void on_flush(const Flush& request, const Caller& caller);
+  Task<> rebuild_and_flush(Flush request, Caller caller);
+  void on_still_holding(const StillHolding& question, const Caller& caller);
+  void on_fetch(const FetchRecord& request, const Caller& caller);
+  Task<> answer_fetch(HeldRef held, Caller caller);
+  Task<> answer_fetch(StripeRef held, Caller caller);
+  void on_given_up(const GivenUp& notice, const Caller& caller);
+  void on_are_you_there(const AreYouThere& question, const Caller& caller);
+  void on_can_you_give(const CanYouGive& question, const Caller& caller);
+  void on_take_stripe(const TakeStripe& request, const Caller& caller, const Buffer& payload);
+
+  Node& node_;
+  Holdings holdings_;
+  Stripes stripes_;
+  DiskWatch disk_watch_;
+  Presence presence_;
+  WriteBack write_back_;
+  Watchlist watchlist_;
+  PartnerWatch watch_;
+  ParityWatch parity_watch_;
+  TakeOver take_over_;
+  Repair repair_;
+  Rebuilder rebuilder_;
+  Scope scope_;
+};
+
+}  // namespace tp

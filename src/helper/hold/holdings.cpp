@@ -1,0 +1,243 @@
+#include "helper/hold/holdings.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "helper/node/read_entry.hpp"
+
+namespace tp {
+
+void Held::add_partners(const Holders& others) {
+  tp::add_partners(partners, others);
+  std::erase_if(parities, [&](const auto& parity) {
+    return std::ranges::count(others, parity.first) > 0 || std::ranges::count(partners, parity.first) == 0;
+  });
+}
+
+void Held::add_parity(Incarnation holder, uint32_t row) {
+  const bool has_a_copy = std::ranges::count(partners_with_copies(), holder) > 0;
+  add_partners({holder});
+  if (!has_a_copy) parities.emplace_back(holder, row);
+}
+
+Holders Held::partners_with_copies() const {
+  Holders holders = partners;
+  for (const auto& [holder, row] : parities) std::erase(holders, holder);
+  return holders;
+}
+
+std::map<Address, std::vector<RecordVersion>> by_partner(const Directory& directory,
+                                                         std::span<const HeldRef> records) {
+  std::map<Address, std::vector<RecordVersion>> shares;
+  for (const HeldRef& held : records) {
+    for (const Incarnation partner : held->partners) {
+      if (const HelperEntry* helper = directory.helper(partner))
+        shares[helper->identity.address].push_back(held->version);
+    }
+  }
+  return shares;
+}
+
+std::pair<HeldRef, bool> Holdings::emplace(const Record& record, uint64_t encoded_size) {
+  const StepName step{record.run, record.header.step};
+  const RecordVersion version = version_of(record.header);
+  HeldRef& held = batches_[step][version];
+  if (held) return {held, false};
+  const uint64_t header_memory = memory_of(record.header);
+  held = std::make_shared<Held>(Held{step, version, std::max(encoded_size, kLeastRecordBytes), header_memory,
+                                     encoded_size + header_memory, node_.loop.now()});
+  ++count_;
+  held_bytes_ += held->size;
+  held_by_run_[step.run] += held->size;
+  return {held, true};
+}
+
+std::vector<HeldRef> Holdings::add(std::vector<Record> records, std::function<void(Result<>)> done) {
+  std::vector<HeldRef> awaited;
+  std::vector<HeldRef> added;
+  std::vector<Buffers> entries;
+  for (Record& record : records) {
+    Buffers encoded = encode_record(record);
+    const auto [held, is_new] = emplace(record, total_size(encoded));
+    if (!held->entry) awaited.push_back(held);
+    if (!is_new) continue;
+    added.push_back(held);
+    held->head_checksum = checksum(encoded.front().span());
+    entries.push_back(std::move(encoded));
+    held->cached = std::make_unique<Record>(std::move(record));
+    cached_bytes_ += held->memory;
+  }
+  if (awaited.empty()) {
+    node_.loop.post([done = std::move(done)] { done({}); });
+    return added;
+  }
+  // Appends complete in order, so this also waits for those that an earlier call is writing.
+  journal_.append_all(std::move(entries), [this, awaited = std::move(awaited), added,
+                                           done = std::move(done)](const Result<Journal::EntryIds>& ids) {
+    if (!ids) node_.count("record_write_failed");
+    for (size_t i = 0; i < added.size(); ++i) {
+      if (ids) {
+        note_synced(added[i], (*ids)[i]);
+      } else if (!added[i]->entry) {
+        drop(added[i]);
+      }
+    }
+    if (!ids) return done(fail(ids.error()));
+    if (std::ranges::all_of(awaited, [](const HeldRef& held) { return held->entry || held->stored; }))
+      return done({});
+    done(fail(Code::kUnavailable, "an earlier write of the record failed"));
+  });
+  return added;
+}
+
+void Holdings::note_synced(const HeldRef& held, Journal::EntryId entry) {
+  if (is_gone(held) || held->entry) return journal_.release(entry);
+  held->entry = entry;
+  if (cached_bytes_ > cache_limit_) uncache(*held);
+}
+
+Task<Loaded> Holdings::load(std::vector<HeldRef> records) {
+  Loaded loaded;
+  const Inbox<Answer<Buffer>> reads(node_.loop);
+  size_t awaited = 0;
+  for (size_t i = 0; i < records.size(); ++i) {
+    const HeldRef& held = records[i];
+    if (held->cached && held->entry &&
+        checksum(encode_record(*held->cached).front().span()) != held->head_checksum) {
+      node_.count("record_damaged_in_memory");
+      uncache(*held);
+    }
+    if (held->cached) {
+      loaded.held.push_back(held);
+      loaded.records.push_back(*held->cached);
+    } else if (held->entry) {
+      node_.count("record_read_back");
+      ++awaited;
+      journal_.read(*held->entry, [reads, i](Result<Buffer> bytes) { reads.push({i, std::move(bytes)}); });
+    }
+  }
+  for (; awaited > 0; --awaited) {
+    const Answer<Buffer> read = co_await reads;
+    const HeldRef& held = records[read.from];
+    if (Result<Record> record = read.result.and_then(decode_record)) {
+      loaded.held.push_back(held);
+      loaded.records.push_back(std::move(*record));
+    } else if (record.error().code == Code::kCorrupt) {
+      spdlog::error("a record of {} is damaged on this disk: {}", to_string(held->step.run),
+                    record.error().message);
+      node_.count("record_damaged");
+      give_up(held->step, {&held, 1}, {});
+    } else {
+      loaded.unreadable.push_back(held);
+    }
+  }
+  co_return loaded;
+}
+
+void Holdings::uncache(Held& held) {
+  if (held.cached) cached_bytes_ -= held.memory;
+  held.cached.reset();
+}
+
+void Holdings::drop(const HeldRef& held) {
+  if (std::exchange(held->role, Held::Role::kGone) == Held::Role::kGone) return;
+  uncache(*held);
+  if (held->entry) journal_.release(*std::exchange(held->entry, std::nullopt));
+  --count_;
+  held_bytes_ -= held->size;
+  if ((held_by_run_[held->step.run] -= held->size) == 0) held_by_run_.erase(held->step.run);
+  const auto batch = batches_.find(held->step);
+  batch->second.erase(held->version);
+  if (batch->second.empty()) batches_.erase(batch);
+}
+
+void Holdings::give_up(const StepName& step, std::span<const HeldRef> records, const Holders& heirs) {
+  for (auto& [address, versions] : by_partner(node_.directory, records))
+    node_.rpc.tell(node_.peers.link(address),
+                   GivenUp{step, std::move(versions), node_.self.incarnation, heirs});
+  for (const HeldRef& held : records) drop(held);
+}
+
+Task<> Holdings::recover(Stripes& stripes, std::function<void(const HeldRef&)> found) {
+  const std::vector<Journal::EntryId> entries = journal_.recovered();
+  for (const Journal::EntryId entry : entries) {
+    const Result<Buffer> bytes = co_await read_entry(node_.loop, journal_, entry);
+    if (bytes && is_stripe(bytes->span())) {
+      stripes.recover(entry, *bytes);
+      continue;
+    }
+    const Result<Record> record = bytes.and_then(decode_record);
+    if (!record) {
+      spdlog::error("skipping a damaged record: {}", record.error().message);
+      node_.count("record_damaged");
+      journal_.release(entry);
+      continue;
+    }
+    const HeldRef held = emplace(*record, bytes->size()).first;
+    note_synced(held, entry);
+    held->recovered = true;
+    node_.count("records_recovered");
+    found(held);
+    on_recovered(*held);
+  }
+  recovered_ = true;
+}
+
+// A record that is rebuilt from parity gets f + 1 copies, so f losses among n add up to f (f + 1) / (n - f).
+uint64_t Holdings::reserve_of(uint64_t room) const {
+  const uint64_t failures = node_.directory.failures();
+  const uint64_t parts = (node_.directory.ring().size() + 1) / (failures * (failures + 1));
+  return room / std::clamp<uint64_t>(parts, domains_to_bear(failures) / failures, 8);
+}
+
+// A disk that takes no new records must count, or it would be in no hurry to write those that it has.
+bool Holdings::crowded() const {
+  return disk_bytes() > std::min(disk_limit() / 2, room_for_new().first) || count_ > kMostRecords / 2 ||
+         refuses();
+}
+
+bool Holdings::full() const {
+  return full_for_repairs() || disk_room() < reserve_of(intake_limit()) ||
+         count_ > kMostRecords - reserve_of(kMostRecords);
+}
+
+std::pair<uint64_t, uint64_t> Holdings::room_for_new() const {
+  const uint64_t bytes = intake_limit() - reserve_of(intake_limit());
+  const uint64_t records = kMostRecords - reserve_of(kMostRecords);
+  return {bytes, bytes - std::min(bytes, std::max(disk_bytes(), bytes / records * count_))};
+}
+
+std::vector<StepName> Holdings::steps() const {
+  std::vector<StepName> steps;
+  steps.reserve(batches_.size());
+  for (const auto& [step, batch] : batches_) steps.push_back(step);
+  return steps;
+}
+
+std::vector<HeldRef> Holdings::of(const StepName& step) const {
+  std::vector<HeldRef> records;
+  if (const auto batch = batches_.find(step); batch != batches_.end()) {
+    for (const auto& [key, held] : batch->second) records.push_back(held);
+  }
+  return records;
+}
+
+HeldRef Holdings::find(const StepName& step, const RecordVersion& version) const {
+  for (const HeldRef& held : find(step, {&version.key, 1})) {
+    if (held->version == version) return held;
+  }
+  return nullptr;
+}
+
+std::vector<HeldRef> Holdings::find(const StepName& step, std::span<const RecordKey> keys) const {
+  std::vector<HeldRef> records;
+  const auto batch = batches_.find(step);
+  if (batch == batches_.end()) return records;
+  for (const RecordKey& key : keys) {
+    for (auto held = batch->second.lower_bound({key, 0});
+         held != batch->second.end() && held->first.key == key; ++held)
+      records.push_back(held->second);
+  }
+  return records;
+}
+
+}  // namespace tp

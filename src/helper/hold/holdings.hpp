@@ -1,0 +1,144 @@
+// The records that a helper holds until they are in the store: on its disk, and in memory while there is
+// room.
+#pragma once
+
+#include "common/env/journal.hpp"
+#include "common/format/record.hpp"
+#include "helper/hold/stripes.hpp"
+#include "helper/node/node.hpp"
+
+namespace tp {
+
+constexpr uint64_t kLeastRecordBytes = 4096;      // Of staging space, that a record counts for.
+constexpr size_t kMostRecords = size_t{1} << 20;  // Each takes memory, also while it is only on the disk.
+
+struct Held {
+  enum class Role : uint8_t {
+    kUnplaced,  // Its sender has not said who else has it. Only such a record may be unsynced.
+    kPacker,    // This helper will write it to the store.
+    kBackup,    // `packer` will, and this helper does if it does not.
+    kGone,
+  };
+  StepName step;
+  RecordVersion version;
+  uint64_t size = 0;           // Of staging space.
+  uint64_t header_memory = 0;  // Once it is decoded, which can take many times its bytes.
+  uint64_t memory = 0;         // Of the whole record, while it is cached or loaded.
+  Instant since;
+  Instant repair_due = Instant::max();  // If it is on the watchlist.
+  Instant exposed_since = Instant::max();
+  Instant lacks_since = Instant::max();  // A copy.
+  Attempts copying;
+  Role role = Role::kUnplaced;
+  bool stored = false;     // Why it is gone.
+  bool recovered = false;  // So it has forgotten its partners.
+  bool fresh = false;      // Its sender chose this helper to pack it. Any other's step may well be published.
+  // A write that fails may still leave a file. So one record of each pack stays until a write has succeeded,
+  // and looked at the step's folder, whatever other holders have stored.
+  bool owes_tidying = false;
+  std::unique_ptr<Record> cached;
+  uint64_t head_checksum = 0;  // Of what preceded the cached body when it was staged.
+  std::optional<Journal::EntryId> entry;
+  Incarnation packer{};  // If its sender chose another helper.
+  Holders partners;      // Other helpers that are said to have synced it, the latest last.
+  // Those of them that have only a parity of its stripe, each with its row.
+  std::vector<std::pair<Incarnation, uint32_t>> parities;
+
+  // That have the record itself.
+  void add_partners(const Holders& others);
+  void add_parity(Incarnation holder, uint32_t row);
+  [[nodiscard]] Holders partners_with_copies() const;
+};
+using HeldRef = std::shared_ptr<Held>;
+
+inline bool is_gone(const HeldRef& held) { return held->role == Held::Role::kGone; }
+
+// What each of their partners that is still known holds of them.
+std::map<Address, std::vector<RecordVersion>> by_partner(const Directory& directory,
+                                                         std::span<const HeldRef> records);
+
+struct Loaded {
+  std::vector<HeldRef> held;
+  std::vector<Record> records;
+  std::vector<HeldRef> unreadable;  // This time.
+};
+
+class Holdings {
+ public:
+  using Batch = std::map<RecordVersion, HeldRef>;
+
+  Holdings(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes)
+      : node_(node), journal_(journal), disk_limit_(disk_bytes), cache_limit_(cache_bytes) {}
+
+  // Starts to hold those that it does not, and gives them. `done` runs later, and succeeds if all are synced
+  // or stored.
+  std::vector<HeldRef> add(std::vector<Record> records, std::function<void(Result<>)> done);
+  // From memory or disk. A record that is damaged on disk is dropped: another helper has a copy.
+  Task<Loaded> load(std::vector<HeldRef> records);
+  // Only if the record is synced.
+  void uncache(Held& held);
+  // Only if the record is durable elsewhere, its step is published, or nobody was told that it is synced.
+  void drop(const HeldRef& held);
+  // Drops records that are synced on all `heirs`, or damaged if there are none, and tells their partners.
+  void give_up(const StepName& step, std::span<const HeldRef> records, const Holders& heirs);
+  // Reads the journal back, and hands each record to `found`.
+  Task<> recover(Stripes& stripes, std::function<void(const HeldRef&)> found);
+
+  [[nodiscard]] bool recovered() const { return recovered_; }
+  [[nodiscard]] const std::map<StepName, Batch>& batches() const { return batches_; }
+  [[nodiscard]] std::vector<StepName> steps() const;
+  [[nodiscard]] std::vector<HeldRef> of(const StepName& step) const;
+  // Null unless it holds it.
+  [[nodiscard]] HeldRef find(const StepName& step, const RecordVersion& version) const;
+  // Those that it holds, in every version.
+  [[nodiscard]] std::vector<HeldRef> find(const StepName& step, std::span<const RecordKey> keys) const;
+  [[nodiscard]] bool crowded() const;
+  // The margin is for the last records that it takes.
+  [[nodiscard]] bool disk_full() const { return disk_room() == 0 || count_ > kMostRecords; }
+  [[nodiscard]] uint64_t disk_room() const { return intake_limit() - std::min(intake_limit(), disk_bytes()); }
+  // Its file system is nearly full, and it is within its own limits.
+  [[nodiscard]] bool only_disk_is_short() const {
+    return journal_.is_short_of_space() && disk_bytes() < disk_limit_ / 8 * 7 && count_ <= kMostRecords;
+  }
+  [[nodiscard]] bool cache_crowded() const { return cached_bytes_ > cache_limit_ / 2; }
+  // For records that are saved already. Those that are not synced yet cannot leave the cache.
+  [[nodiscard]] bool full_for_repairs() const { return disk_full() || cached_bytes_ > 2 * cache_limit_; }
+  // For new ones. They leave room for this helper's share of what another holds.
+  [[nodiscard]] bool full() const;
+  // A piece has been refused for want of room. That can be well before it is full, and counts for a second.
+  void note_refusal() { refuses_until_ = node_.loop.now() + 1s; }
+  [[nodiscard]] bool refuses() const { return node_.loop.now() < refuses_until_; }
+  [[nodiscard]] size_t count() const { return count_; }
+  [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
+  [[nodiscard]] const std::map<RunId, uint64_t>& held_by_run() const { return held_by_run_; }
+  // How much new records may take in all, and how much of that is left before it is full().
+  [[nodiscard]] std::pair<uint64_t, uint64_t> room_for_new() const;
+  [[nodiscard]] uint64_t cached_bytes() const { return cached_bytes_; }
+
+  std::function<void(Held&)> on_recovered = [](Held& /*held*/) {};
+
+ private:
+  // What is left of a disk must serve to write records back, which frees more than it takes.
+  [[nodiscard]] uint64_t disk_limit() const { return journal_.is_short_of_space() ? 0 : disk_limit_; }
+  [[nodiscard]] uint64_t intake_limit() const { return disk_limit() / 8 * 7; }
+  [[nodiscard]] uint64_t disk_bytes() const { return std::max(held_bytes_, journal_.footprint()); }
+  // The part of so much room that new records leave to repairs and drains.
+  [[nodiscard]] uint64_t reserve_of(uint64_t room) const;
+  // The second is true if it was not held before.
+  std::pair<HeldRef, bool> emplace(const Record& record, uint64_t encoded_size);
+  void note_synced(const HeldRef& held, Journal::EntryId entry);
+
+  Node& node_;
+  Journal& journal_;
+  uint64_t disk_limit_;
+  uint64_t cache_limit_;
+  bool recovered_ = false;
+  Instant refuses_until_ = Instant::min();
+  size_t count_ = 0;
+  uint64_t held_bytes_ = 0;
+  uint64_t cached_bytes_ = 0;
+  std::map<StepName, Batch> batches_;
+  std::map<RunId, uint64_t> held_by_run_;
+};
+
+}  // namespace tp

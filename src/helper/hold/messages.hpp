@@ -1,0 +1,134 @@
+// What the holders of records say to each other, and the assembler to them. Types 48 to 55 and 63.
+#pragma once
+
+#include "common/async/rpc.hpp"
+#include "common/format/record.hpp"
+#include "common/protocol/admin.hpp"
+#include "common/protocol/names.hpp"
+
+namespace tp {
+
+// Names a record's very bytes. One block can be encoded in several ways, and a stripe needs the one that its
+// parity was made of.
+struct RecordVersion {
+  RecordKey key;
+  uint64_t bytes = 0;  // A hash of its chunks' sizes and checksums.
+  auto operator<=>(const RecordVersion&) const = default;
+  MSGPACK_DEFINE(key, bytes)
+};
+
+inline RecordVersion version_of(const RecordHeader& header) {
+  return {{header.slot, header.digest}, checksum(bytes_of(serialize(header.chunks)))};
+}
+
+// These records are durable in the store, or their step is published.
+struct Stored {
+  static constexpr uint16_t kType = 49;
+  StepName step;
+  std::vector<RecordVersion> records;
+  MSGPACK_DEFINE(step, records)
+};
+
+// The reply has those of the steps that the helper still means to pack, if its writes to the store succeed.
+struct StillPacking {
+  static constexpr uint16_t kType = 55;
+  using Reply = std::vector<StepName>;
+  Incarnation to{};
+  std::vector<StepName> steps;
+  bool hurry = false;  // The asker is short of space.
+  MSGPACK_DEFINE(to, steps, hurry)
+};
+
+// These records are with the heirs. Unless the sender is among those, it no longer has them.
+struct GivenUp {
+  static constexpr uint16_t kType = 52;
+  StepName step;
+  std::vector<RecordVersion> records;
+  Incarnation from{};
+  // One more than may fail, which each have them all and look after each other. None if they were damaged.
+  Holders heirs;
+  MSGPACK_DEFINE(step, records, from, heirs)
+};
+
+// Any other incarnation refuses it, and so does a helper whose disk fails.
+struct AreYouThere {
+  static constexpr uint16_t kType = 48;
+  struct Reply {
+    bool has_parity = false;  // Then it may have given a receipt for a record that it cannot give.
+    MSGPACK_DEFINE(has_parity)
+  };
+  Incarnation to{};
+  MSGPACK_DEFINE(to)
+};
+
+// For records that the helper has given receipts for: whether each is safe, is on its disk, or can be rebuilt
+// from holders that answer now.
+struct CanYouGive {
+  static constexpr uint16_t kType = 63;
+  using Reply = std::vector<bool>;
+  Incarnation to{};
+  StepName step;
+  std::vector<RecordKey> keys;
+  MSGPACK_DEFINE(to, step, keys)
+};
+
+// The payload is an encoded stripe. The answer comes once it is synced.
+struct TakeStripe {
+  static constexpr uint16_t kType = 50;
+  using Reply = NoReply;
+  Incarnation to{};
+  Holders partners;  // That have it too.
+  MSGPACK_DEFINE(to, partners)
+};
+
+// From the holder of a stripe's parity. It also says what Placed does, which may have been lost or forgotten.
+struct StillHolding {
+  static constexpr uint16_t kType = 53;
+  struct Reply {
+    std::vector<bool> held;
+    bool store_failing = false;
+    std::vector<uint32_t> copies;  // Of each, on other helpers.
+    MSGPACK_DEFINE(held, store_failing, copies)
+  };
+  HelperId to;
+  Incarnation from{};
+  std::vector<std::pair<StepName, RecordVersion>> records;
+  bool hurry = false;          // The asker is short of space, or drains.
+  std::vector<uint32_t> rows;  // Of its parity, for each record.
+  MSGPACK_DEFINE(to, from, records, hurry, rows)
+};
+
+// The reply's payload is the encoded record.
+struct FetchRecord {
+  static constexpr uint16_t kType = 54;
+  HelperId to;
+  StepName step;
+  RecordVersion record;
+  std::optional<uint64_t> parity_of;  // Asks instead for the stripe whose records have this hash.
+  MSGPACK_DEFINE(to, step, record, parity_of)
+};
+
+constexpr Duration kWritingHeartbeat = 100ms;
+
+enum class Need : uint8_t {
+  kFilling,   // The step is not complete.
+  kComplete,  // It waits for an earlier one.
+  kAwaited,   // The asker cannot go on without it.
+};
+
+// Write what you would pack of this step, and your copies of `slots`. If they are awaited, the answer comes
+// once they are durable, and otherwise at once.
+struct Flush {
+  static constexpr uint16_t kType = 51;
+  using Reply = NoReply;
+  StepName step;
+  std::vector<Slot> slots;  // Ascending.
+  HelperId to;              // Another helper at its address must not answer that it has nothing.
+  Need need = Need::kAwaited;
+  bool all = false;  // Every record of the step: one that no vote names may help to rebuild another.
+  MSGPACK_DEFINE(step, slots, to, need, all)
+};
+
+}  // namespace tp
+
+MSGPACK_ADD_ENUM(tp::Need)

@@ -1,0 +1,53 @@
+// Whether the helpers that are said to hold something are still there. A helper that answers in the same
+// incarnation has the same disk, and drops nothing that is not safe elsewhere.
+#pragma once
+
+#include "helper/hold/messages.hpp"
+#include "helper/node/node.hpp"
+
+namespace tp {
+
+class Presence {
+ public:
+  explicit Presence(Node& node);
+
+  // For repairs, which ask again and again. No if it has left or lost its lease, refuses, or has
+  // left a question unanswered for a second. Nothing while the first answer is awaited.
+  std::optional<bool> is_there(Incarnation helper);
+
+  // Its answer to a question that was put at `since` or later, on a link that is still open.
+  [[nodiscard]] std::optional<AreYouThere::Reply> answer_since(Incarnation helper, Instant since) const;
+  // Unless it has only just been asked.
+  void ask(Incarnation helper);
+  // True only if this helper has seen it leave.
+  [[nodiscard]] bool has_drained(Incarnation helper) const {
+    return drained_.contains(helper) && node_.directory.helper(helper) == nullptr;
+  }
+  // To be awaited: an answer, or a change in the pool.
+  [[nodiscard]] auto news(Instant deadline) { return news_.until(deadline); }
+
+  // A helper that was there has closed its link, or has become a suspect. It must not call back at once.
+  std::function<void()> on_doubt = [] {};
+
+ private:
+  struct Sighting {
+    LinkId link = 0;
+    Instant asked;  // The last question that was answered or has failed.
+    std::optional<AreYouThere::Reply> answer;
+    Instant suspected_until;
+    bool is_asked = false;
+  };
+
+  void note_helpers();
+  [[nodiscard]] bool is_lasting(const Sighting& sighting) const;
+  Task<> question(Incarnation helper, LinkId link);
+
+  Node& node_;
+  std::map<Incarnation, Sighting> sightings_;
+  std::map<Incarnation, Instant> drained_;  // Lately.
+  Instant next_forgetting_;
+  Signal news_;
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,156 @@
+#include "helper/hold/repair_plan.hpp"
+
+#include "helper/hold/take_over.hpp"
+
+namespace tp {
+namespace {
+
+constexpr uint64_t kJobBytes = uint64_t{4} << 20;  // It takes nothing further once it has so many.
+constexpr Duration kAnothersTurn = 1s;
+
+// The step's last job of that kind, or a new one. A stripe is copied by itself.
+RepairJob& job_for(std::deque<RepairJob>& jobs, Remedy remedy, const StepName& step, const Attempts& attempts,
+                   bool is_anothers = false, const Holders& partners = {}) {
+  const bool is_retry = attempts.failures > 0;
+  for (auto job = jobs.rbegin(); remedy != Remedy::kCopyStripe && job != jobs.rend(); ++job) {
+    const bool is_alike = job->remedy == remedy && job->partners == partners;
+    if (job->step != step || (is_alike && job->memory >= kJobBytes)) break;
+    if (is_alike && job->is_retry == is_retry && job->is_anothers == is_anothers) return *job;
+  }
+  return jobs.emplace_back(RepairJob{remedy, step, is_retry, is_anothers, partners});
+}
+
+}  // namespace
+
+// The store takes the oldest steps first, so repair takes the newest, and little is done twice. Likewise
+// it begins at the other end with what is another helper's to repair.
+RepairPlan RepairPlanner::plan(std::span<const StepName> steps, bool passes_all_on) {
+  RepairPlan plan{.bears = node_.directory.failures(), .has_more = !steps.empty()};
+  for (const auto& [step, stripes] : stripes_.by_step()) {
+    for (const StripeRef& stripe : stripes) add_stripe(plan, stripe);
+  }
+  for (const StepName& step : steps) {
+    for (const auto& [version, held] : holdings_.batches().at(step)) add_record(plan, held, passes_all_on);
+  }
+  std::ranges::stable_sort(plan.urgent, {}, [](const RepairJob& job) {
+    return std::tuple(job.remedy == Remedy::kPassOn, job.is_retry, job.is_anothers, job.partners.size(),
+                      job.remedy, job.is_anothers ? job.step.step : ~job.step.step);
+  });
+  return plan;
+}
+
+void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
+  const Instant now = node_.loop.now();
+  const std::vector<size_t> wanted = unprotected_members(*stripe, node_);
+  const Cover cover = cover_of(*stripe);
+  ++plan.looked_at;
+  plan.has_more |= !wanted.empty() || stripe->stuck_since || stripe->is_outdated;
+  const auto relies_on_it = [this](const HeldStripe::Member& member) {
+    return !member.is_safe() && member.copies < node_.directory.failures();
+  };
+  if (stripe->is_outdated && std::ranges::any_of(stripe->members, relies_on_it))
+    plan.bears = std::min<size_t>(plan.bears, 1);
+
+  const size_t missing = std::ranges::count_if(stripe->members, &HeldStripe::Member::is_missing);
+  Holders fellows;  // That make up for them.
+  for (const Incarnation fellow : stripe->fellows) {
+    if (missing > 0 && !stripe->is_broken() && presence_.is_there(fellow) != false) fellows.push_back(fellow);
+  }
+  const size_t spare = fellows.size() + 1 - std::min(fellows.size() + 1, missing);
+  uint64_t exposed = 0;
+  for (const HeldStripe::Member& member : stripe->members) {
+    if (missing == 0 || member.is_safe()) continue;
+    const bool is_all_there_is = member.is_missing() && stripe->is_broken();
+    const size_t bears = is_all_there_is ? cover_by(stripe->partners, node_, presence_).disks : spare;
+    plan.bears = std::min(plan.bears, bears);
+    if (bears == 0) exposed += member.size;
+  }
+  note_exposure(plan, stripe->exposed_since, exposed);
+
+  stripe->lacks_since = wanted.empty() ? Instant::max() : std::min(stripe->lacks_since, now);
+  const bool is_anothers = falls_to_one_of(fellows, stripe->hash);
+  if (!wanted.empty() && stripe->rebuilding.may_begin(now) && holdings_.recovered() &&
+      !holdings_.disk_full() && (!is_anothers || now - stripe->lacks_since >= kAnothersTurn)) {
+    RepairJob& job = job_for(plan.urgent, Remedy::kRebuild, stripe->step, stripe->rebuilding, is_anothers);
+    job.stripes.push_back(stripe);
+    job.memory +=
+        stripe->size * (wanted.size() + 1 + fellows.size());  // With a parity, or one of the others.
+  }
+  if (cover.lack != Cover::Lack::kNothing && stripe->copying.may_begin(now) &&
+      has_helpers_besides(cover.partners)) {
+    RepairJob& job = job_for(cover.lack == Cover::Lack::kDomain ? plan.spreading : plan.urgent,
+                             Remedy::kCopyStripe, stripe->step, stripe->copying);
+    job.stripes.push_back(stripe);
+    job.memory += stripe->size;
+  }
+}
+
+void RepairPlanner::add_record(RepairPlan& plan, const HeldRef& held, bool passes_on) {
+  const Instant now = node_.loop.now();
+  ++plan.looked_at;
+  if (held->recovered && held->partners.empty()) plan.bears = 0;
+  if (held->role == Held::Role::kUnplaced) {  // Its receipt is from before the pool was set to bear more.
+    plan.bears = std::min<size_t>(plan.bears, 1);
+    return;
+  }
+  Cover cover = cover_of(*held);
+  const bool lacks_a_copy = cover.lack == Cover::Lack::kCopy;
+  const size_t bears = std::max(cover.partners.size(), lacks_a_copy ? parities_of(*held) : 0);
+  if (cover.lack != Cover::Lack::kNothing) plan.bears = std::min(plan.bears, bears);
+  note_exposure(plan, held->exposed_since, lacks_a_copy && bears == 0 ? held->size : 0);
+  held->lacks_since = lacks_a_copy ? std::min(held->lacks_since, now) : Instant::max();
+
+  // A drainer counts on no earlier partner, which may be draining too and counting on this helper.
+  if (node_.draining) cover.partners.clear();
+  const bool spreads =
+      cover.lack == Cover::Lack::kDomain && !node_.draining && presence_.is_there(held->packer) == false;
+  if (!lacks_a_copy && !spreads && !passes_on) return;
+  const bool is_anothers = lacks_a_copy && falls_to_one_of(cover.partners, held->version.bytes);
+  if (is_anothers && now - held->lacks_since < kAnothersTurn) return;
+  if (!held->copying.may_begin(now) || !has_helpers_besides(cover.partners)) return;
+  const Remedy remedy = lacks_a_copy ? Remedy::kCopy : spreads ? Remedy::kSpread : Remedy::kPassOn;
+  RepairJob& job = job_for(spreads ? plan.spreading : plan.urgent, remedy, held->step, held->copying,
+                           is_anothers, cover.partners);
+  job.records.push_back(held);
+  job.memory += held->memory;
+}
+
+// Helpers that could each repair a thing draw lots, alike, so that they share the work. The others stand in
+// after kAnothersTurn, once their own work is done: the winner may not know of the lack.
+bool RepairPlanner::falls_to_one_of(const Holders& others, uint64_t lot) const {
+  const auto draw = [lot](Incarnation helper) { return static_cast<uint64_t>(helper) ^ lot; };
+  return std::ranges::any_of(others,
+                             [&](Incarnation other) { return draw(other) < draw(node_.self.incarnation); });
+}
+
+void RepairPlanner::note_exposure(RepairPlan& plan, Instant& since, uint64_t bytes) const {
+  since = bytes > 0 ? std::min(since, node_.loop.now()) : Instant::max();
+  plan.exposure.bytes += bytes;
+  plan.exposure.since = std::min(plan.exposure.since, since);
+}
+
+size_t RepairPlanner::parities_of(const Held& held) {
+  std::set<uint32_t> rows;
+  for (const auto& [holder, row] : held.parities) {
+    if (presence_.is_there(holder) != false) rows.insert(row);
+  }
+  return rows.size();
+}
+
+// A copy and a parity do not add up: two records of a stripe may each be copied to the other's helper.
+Cover RepairPlanner::cover_of(const Held& held) {
+  if (held.repair_due > node_.loop.now() || parities_of(held) >= node_.directory.failures()) return {};
+  return cover_by(held.partners_with_copies(), node_, presence_);
+}
+
+Cover RepairPlanner::cover_of(const HeldStripe& stripe) {
+  if (!stripe.entry || !stripe.stuck_since) return {};
+  if (node_.draining) return {Cover::Lack::kCopy};
+  return stripe.is_broken() ? cover_by(stripe.partners, node_, presence_) : Cover();
+}
+
+bool RepairPlanner::has_helpers_besides(const Holders& partners) const {
+  return node_.directory.ring().size() > (node_.draining ? node_.directory.failures() : 1 + partners.size());
+}
+
+}  // namespace tp

@@ -1,0 +1,99 @@
+#include "helper/hold/room_rule.hpp"
+
+#include "common/format/layout.hpp"
+#include "common/store/ballast.hpp"
+#include "common/store/results.hpp"
+
+namespace tp {
+namespace {
+
+// Of ballast for each byte ahead. Raw sizes alone could fill a store that the compressed run fits in.
+constexpr double kBallastRatio = 3;
+constexpr double kOverheadOfABlock = 1024;  // In packs' indexes and the manifest.
+constexpr double kMostBallastBytes = 0x1p40;
+
+Result<bool> is_next(Store& store, const StepName& step) {
+  if (step.step == 0) return true;
+  const Result<Buffer> start = store.read(layout::manifest(step.run, step.step - 1), 0, 1);
+  if (!start && start.error().code != Code::kNotFound) return fail(start.error());
+  return start.has_value();
+}
+
+Result<uint64_t> stored_bytes(Store& store, const RunId& run, StepIndex step) {
+  return store.list(layout::step_folder(run, step)).map([](const std::vector<StoreEntry>& files) {
+    uint64_t bytes = 0;
+    for (const StoreEntry& file : files) bytes += file.size;
+    return bytes;
+  });
+}
+
+// Holders write their oldest steps first, so the step before this one is the fuller one.
+Result<uint64_t> ballast_before(Store& store, const StepName& step, uint64_t bytes) {
+  const Result<RunInfo> run = read_run_info(store, step.run);
+  // Whoever writes the file deals with a run that has gone or is damaged.
+  if (!run)
+    return run.error().code == Code::kNotFound || run.error().code == Code::kCorrupt ? Result<uint64_t>(0)
+                                                                                     : fail(run.error());
+  const Result<StepIndex> next = count_published(store, step.run);
+  if (!next || *next >= step.step) return next.map([](StepIndex /*next*/) { return uint64_t{0}; });
+  const Result<uint64_t> beside = stored_bytes(store, step.run, step.step);
+  if (!beside) return beside;
+  return stored_bytes(store, step.run, step.step - 1).map([&](uint64_t before) {
+    const auto of_one_step = static_cast<double>(std::max(before, *beside + bytes));
+    return ballast_for(run->declaration, of_one_step * static_cast<double>(step.step - *next));
+  });
+}
+
+// Earlier releases kept room for a step in its own folder.
+Result<> drop_filler(Store& store, const StepName& step) {
+  const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(step.run, step.step));
+  if (!files) return fail(files.error());
+  for (const StoreEntry& file : *files) {
+    if (!file.is_file_ending(".reserve")) continue;
+    if (Result<> removed = store.remove(layout::step_file(step.run, step.step, file.name)); !removed)
+      return removed;
+  }
+  return {};
+}
+
+}  // namespace
+
+// No step needs more than its raw bytes from both of their holders.
+uint64_t ballast_for(const Declaration& declaration, double bytes_ahead) {
+  const double largest_step = declaration.writers > 0
+                                  ? kMostBallastBytes
+                                  : declaration.step_bytes() + kOverheadOfABlock * declaration.slot_count();
+  return static_cast<uint64_t>(
+      std::min({kBallastRatio * bytes_ahead, kCopies * largest_step, kMostBallastBytes}));
+}
+
+Result<bool> make_room(Store& store, const StepName& step, uint64_t bytes, uint64_t seed) {
+  std::optional<uint64_t> ballast;
+  for (bool has_grown = false;; has_grown = true) {
+    const Result<bool> next = is_next(store, step);  // It may become so while the ballast grows.
+    if (!next || *next) return next.map([&](bool /*next*/) { return has_grown; });
+    if (!ballast) {
+      const Result<uint64_t> needed = ballast_before(store, step, bytes);
+      if (!needed) return fail(needed.error());
+      ballast = *needed;
+    }
+    const Result<bool> is_whole = grow_step_ballast(store, *ballast, seed = mix(seed, 1));
+    if (!is_whole || *is_whole) return is_whole;
+  }
+}
+
+Result<> put_in_room(Store& store, const StepName& step, const std::string& key, const Buffers& contents,
+                     uint64_t leaves_free) {
+  if (key.ends_with(layout::kStripeSuffix)) {
+    const Result<bool> room = make_room(store, step, total_size(contents), checksum(bytes_of(key)));
+    if (!room) return fail(room.error());
+  }
+  Result<> written = store.put_leaving(key, contents, leaves_free);
+  if (written || written.error().code != Code::kNoSpace || !is_next(store, step).value_or(false))
+    return written;
+  // All of it goes, or those that put it back would keep ahead of this write.
+  return drop_step_ballast(store) && drop_filler(store, step) ? store.put_leaving(key, contents, leaves_free)
+                                                              : written;
+}
+
+}  // namespace tp

@@ -1,0 +1,22 @@
+// Who gets a store's last room. What is stored ahead of a run's next step can be neither published nor
+// deleted, so it is written only beside ballast, and only a next step may take that. These calls block.
+#pragma once
+
+#include "common/protocol/names.hpp"
+#include "common/store/store.hpp"
+
+namespace tp {
+
+// For a run with so many bytes in the store ahead of its next step. No I/O.
+uint64_t ballast_for(const Declaration& declaration, double bytes_ahead);
+
+// Call it before a file of so many bytes is written for the step. kNoSpace if that must wait. True if it
+// relies on ballast.
+Result<bool> make_room(Store& store, const StepName& step, uint64_t bytes, uint64_t seed);
+
+// Writes a pack or a stripe. One of a next step takes the ballast's room if it must. Any other pack must have
+// had make_room(); a stripe gets it here. `leaves_free` is as in Store::put_leaving().
+Result<> put_in_room(Store& store, const StepName& step, const std::string& key, const Buffers& contents,
+                     uint64_t leaves_free = 0);
+
+}  // namespace tp

@@ -1,0 +1,136 @@
+#include "helper/hold/step_files.hpp"
+
+#include <mutex>
+
+#include "common/format/layout.hpp"
+#include "common/store/packed_parts.hpp"
+#include "common/store/results.hpp"
+#include "common/store/run_files.hpp"
+#include "helper/hold/room_rule.hpp"
+#include "helper/node/tidy.hpp"
+
+namespace tp {
+
+struct PackedTogether {
+  std::string key;
+  std::vector<PackEntry> entries;
+  std::mutex mutex;
+  Buffers bodies;  // Those that were read along with another, until they are asked for.
+};
+
+std::string prefix_of(Incarnation writer) { return fmt::format("{:016x}-", static_cast<uint64_t>(writer)); }
+
+std::string ending_of(const Stripe& stripe) {
+  return fmt::format("-{:016x}{}", hash_of_records(stripe), layout::kStripeSuffix);
+}
+
+Result<> put_step_file(Store& store, const StepName& step, const std::string& name, const Buffers& contents) {
+  return put_step_file_leaving(store, step, name, contents, 0);
+}
+
+Result<> put_step_file_leaving(Store& store, const StepName& step, const std::string& name,
+                               const Buffers& contents, uint64_t leaves_free) {
+  const auto put = [&](const std::string& key) {
+    return put_in_room(store, step, key, contents, leaves_free);
+  };
+  return write_run_file(store, step.run, layout::step_file(step.run, step.step, name), put)
+      .and_then([&](bool is_in_folder) { return is_in_folder ? tidy_if_published(store, step) : false; })
+      .map([](bool /*published*/) {});
+}
+
+Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::set<RecordVersion>& wanted,
+                                 const std::set<std::string>& prefixes) {
+  const std::string folder = layout::step_folder(step.run, step.step);
+  const Result<std::vector<StoreEntry>> files = store.list(folder);
+  if (!files) return fail(files.error());
+  PackedBodies found;
+  for (const StoreEntry& file : *files) {
+    const auto starts_it = [&](const std::string& prefix) { return file.name.starts_with(prefix); };
+    if (!file.is_file_ending(layout::kPackSuffix) || std::ranges::none_of(prefixes, starts_it)) continue;
+    const std::string key = layout::step_file(step.run, step.step, file.name);
+    const Result<std::vector<PackEntry>> index = read_pack_index(store, key);
+    if (!index && (index.error().code == Code::kCorrupt || index.error().code == Code::kNotFound)) continue;
+    if (!index) return fail(index.error());
+    std::shared_ptr<PackedTogether> among;
+    for (const PackEntry& entry : *index) {
+      const RecordVersion version = version_of(entry.header);
+      if (!wanted.contains(version) || found.contains(version)) continue;
+      if (!among || !entry.spread) among = std::make_shared<PackedTogether>();
+      among->key = key;
+      found.emplace(version, PackedBody{among, among->entries.size()});
+      among->entries.push_back(entry);
+    }
+  }
+  if (found.empty()) return found;
+  return store.sync(folder).map([&] { return std::move(found); });
+}
+
+Result<Buffer> read_body(Store& store, const PackedBody& body) {
+  PackedTogether& among = *body.among;
+  const std::lock_guard lock(among.mutex);
+  if (among.bodies.empty() || among.bodies[body.position].empty()) {
+    Result<Buffers> bodies = read_packed_bodies(store, among.key, among.entries);
+    if (!bodies) return fail(bodies.error());
+    among.bodies = std::move(*bodies);
+  }
+  return std::exchange(among.bodies[body.position], {});
+}
+
+namespace {
+
+// Those that are intact.
+Result<std::vector<Stripe>> read_other_parities(Store& store, const StepName& step, const std::string& name,
+                                                const Stripe& stripe) {
+  const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(step.run, step.step));
+  if (!files) return fail(files.error());
+  const std::string ending = ending_of(stripe);
+  std::vector<Stripe> others;
+  for (const StoreEntry& file : *files) {
+    if (file.name == name || !file.is_file_ending(ending)) continue;
+    const Result<Buffer> bytes = store.read_all(layout::step_file(step.run, step.step, file.name));
+    if (!bytes) return fail(bytes.error());
+    if (Result<Stripe> other = decode_stripe(*bytes)) others.push_back(std::move(*other));
+  }
+  return others;
+}
+
+}  // namespace
+
+Result<bool> rebuild_in_store(Store& store, const StepName& step, const std::string& stripe_name,
+                              const std::set<RecordKey>& missing, const std::string& pack_name) {
+  const Result<Buffer> bytes = store.read_all(layout::step_file(step.run, step.step, stripe_name));
+  if (!bytes) return fail(bytes.error());
+  const Result<Stripe> stripe = decode_stripe(*bytes);
+  if (!stripe) return false;
+  std::vector<RecordVersion> versions;
+  versions.reserve(stripe->members.size());
+  for (const StripeMember& member : stripe->members) versions.push_back(version_of(member.header));
+  const auto is_missing = [&](const RecordVersion& version) { return missing.contains(version.key); };
+  if (std::ranges::none_of(versions, is_missing)) return false;
+  const Result<PackedBodies> packed = find_packed(store, step, {versions.begin(), versions.end()}, {""});
+  if (!packed) return fail(packed.error());
+  Result<std::vector<Stripe>> others;
+  if (packed->size() + 1 < versions.size()) others = read_other_parities(store, step, stripe_name, *stripe);
+  if (!others) return fail(others.error());
+  std::vector<Rebuilding> rebuildings;
+  for (size_t i = 0; i < versions.size(); ++i) {
+    if (!is_missing(versions[i]) || packed->contains(versions[i])) continue;
+    rebuildings.emplace_back(*stripe, i);
+    for (const Stripe& other : *others) rebuildings.back().add_parity(other);
+  }
+  if (rebuildings.empty() || packed->size() + 1 + others->size() < versions.size()) return false;
+  for (const auto& [version, place] : *packed) {
+    const Result<Buffer> body = read_body(store, place);
+    if (!body) return fail(body.error());
+    const size_t position = std::ranges::find(versions, version) - versions.begin();
+    for (Rebuilding& rebuilding : rebuildings) rebuilding.add(position, {*body});
+  }
+  std::vector<Record> records;
+  for (const Rebuilding& rebuilding : rebuildings) {
+    if (Result<Record> record = rebuilding.finish()) records.push_back(std::move(*record));
+  }
+  if (records.empty()) return false;
+  return put_step_file(store, step, pack_name, encode_pack(records)).map([] { return true; });
+}
+
+}  // namespace tp

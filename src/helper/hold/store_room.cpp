@@ -1,0 +1,103 @@
+#include "helper/hold/store_room.hpp"
+
+#include "common/store/ballast.hpp"
+#include "helper/hold/room_rule.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kWaryFor = 30s;
+constexpr Duration kGapPatience = 200ms;  // One member's answer will do, and a run's packs wait for it.
+constexpr Duration kAllowancePoll = 20ms;
+constexpr Duration kBallastLookInterval = 2s;
+
+}  // namespace
+
+StoreRoom::StoreRoom(Node& node, const Holdings& holdings) : node_(node), holdings_(holdings) {
+  node_.rpc.serve<FindGap>(Access::kPoolKey, [this](const FindGap& question, const Caller& caller) {
+    const StepClock* clock = node_.traffic.clock_of(question.run);
+    if (clock == nullptr) return caller.refuse({Code::kUnavailable, "it is no member of the run's ledger"});
+    caller.reply(clock->gap(node_.loop.now()));
+  });
+}
+
+void StoreRoom::note_backlog() { wary_until_ = node_.loop.now() + kWaryFor; }
+
+// True if the run's next step is complete, and so will soon be there to delete, or is at most one before
+// this.
+Task<bool> StoreRoom::is_moving(StepName step) {
+  const RunRef run = node_.directory.run(step.run);
+  if (!run) co_return false;
+  const Inbox<Answer<FindGap::Reply>> answers(node_.loop);
+  const FindGap question{step.run};
+  for (const Identity& member : run->ledger.members)
+    node_.ask(member.address, question, kGapPatience, answers);
+  for (size_t awaited = run->ledger.members.size(); awaited > 0; --awaited) {
+    const Answer<FindGap::Reply> answer = co_await answers;
+    if (!answer.result) continue;
+    const std::optional<StepGap>& gap = *answer.result;
+    if (gap && gap->step < step.step) {
+      std::erase_if(node_.gaps, [this](const auto& item) { return !node_.directory.run(item.first); });
+      node_.gaps[step.run] = gap->step;
+    }
+    co_return !gap || step.step <= gap->step + 1;
+  }
+  co_return false;
+}
+
+// Only in a store so full that it matters.
+Task<> StoreRoom::await_allowance(RunId run) {
+  const std::optional<StoreSpace> space = co_await node_.in_store(Lane::kBulk, &Store::space);
+  const Instant deadline = node_.loop.now() + 2 * kReportPeriod;
+  while (is_tight(space) && leaves_free(run) == UINT64_MAX && node_.loop.now() < deadline)
+    co_await sleep(node_.loop, kAllowancePoll);
+}
+
+Task<Result<>> StoreRoom::make_for(StepName step, uint64_t bytes) {
+  node_.note_user(node_.owner_of(step.run));
+  if (leaves_free(step.run) == UINT64_MAX) co_await await_allowance(step.run);
+  if (std::exchange(was_full_, false)) {
+    const Result<> restored = co_await node_.in_store(Lane::kBulk, restore_control_ballast);
+    was_full_ = was_full_ || !restored;
+  }
+  if (step.step == 0) co_return Result<>();
+  const bool moves = co_await is_moving(step);
+  if (moves && node_.loop.now() >= wary_until_) co_return Result<>();
+  const Result<bool> ballasted =
+      co_await node_.in_store(Lane::kBulk, make_room, step, bytes, node_.loop.random());
+  if (ballasted.value_or(true) && !std::exchange(uses_ballast_, true)) scope_.spawn(drop_unneeded_ballast());
+  co_return ballasted.map([](bool /*ballasted*/) {});
+}
+
+Task<bool> StoreRoom::has_a_late_step() {
+  const std::map<RunId, StepIndex> gaps = node_.gaps;
+  for (const auto& [run, step] : gaps) {
+    const RunRef entry = node_.directory.run(run);
+    if (!entry || entry->ledger.parked()) continue;
+    const StepName ahead{run, step + 2};
+    const bool moves = co_await is_moving(ahead);
+    if (!moves) co_return true;
+  }
+  co_return false;
+}
+
+// Ballast only shows that there is room, so it may go at any time. It stays while any run is in use, to spare
+// writing it again, unless it may be what keeps blocks off a disk that the store shares with this helper.
+// A late step gets in all the same, and needs it.
+Task<> StoreRoom::drop_unneeded_ballast() {
+  for (;;) {
+    co_await sleep(node_.loop, kBallastLookInterval);
+    const auto is_in_use = [](const auto& item) { return !item.second->ledger.parked(); };
+    if (!holdings_.batches().empty()) continue;
+    if (std::ranges::any_of(node_.directory.runs(), is_in_use)) {
+      if (!holdings_.only_disk_is_short()) continue;
+      const bool is_awaited = co_await has_a_late_step();
+      if (is_awaited) continue;
+    }
+    const Result<> dropped = co_await node_.in_store(Lane::kBulk, drop_step_ballast);
+    if (dropped) break;
+  }
+  uses_ballast_ = false;
+}
+
+}  // namespace tp

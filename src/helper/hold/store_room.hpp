@@ -1,0 +1,40 @@
+// Applies the rule of helper/hold/room_rule.hpp to a helper's packs, and spares the store its requests while
+// the run's ledger shows that the run moves.
+#pragma once
+
+#include "helper/hold/holdings.hpp"
+
+namespace tp {
+
+class StoreRoom {
+ public:
+  StoreRoom(Node& node, const Holdings& holdings);
+
+  // After a write that failed, or for records from an earlier life: a backlog may meet a store with little
+  // room.
+  void note_backlog();
+  void note_no_space() { was_full_ = true; }
+  // Call it before writing a pack of this step. kNoSpace if that must wait.
+  Task<Result<>> make_for(StepName step, uint64_t bytes);
+  // What a pack of the run must leave to other users. An owner of whom nothing is known yet leaves the most.
+  [[nodiscard]] uint64_t leaves_free(const RunId& run) const {
+    return node_.allowances.leaves_free(node_.owner_of(run)).value_or(UINT64_MAX);
+  }
+  // The store may be short of room.
+  [[nodiscard]] bool is_wary() const { return node_.loop.now() < wary_until_; }
+
+ private:
+  Task<> await_allowance(RunId run);
+  Task<bool> is_moving(StepName step);
+  Task<bool> has_a_late_step();
+  Task<> drop_unneeded_ballast();
+
+  Node& node_;
+  const Holdings& holdings_;
+  Instant wary_until_;
+  bool was_full_ = false;  // And the ballast for control files has not been seen whole since.
+  bool uses_ballast_ = false;
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,143 @@
+#include "helper/hold/stripes.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tp {
+namespace {
+
+StepName step_of(const Stripe& stripe) { return {stripe.run, stripe.members.front().header.step}; }
+
+}  // namespace
+
+void add_partners(Holders& partners, const Holders& others) {
+  for (const Incarnation other : others) {
+    std::erase(partners, other);
+    if (partners.size() == 2 * kMaxHolders) partners.erase(partners.begin());
+    partners.push_back(other);
+  }
+}
+
+const HelperEntry* helper_with(const Directory& directory, Incarnation incarnation, uint64_t disk) {
+  if (const HelperEntry* helper = directory.helper(incarnation)) return helper;
+  for (const auto& [id, helper] : directory.helpers()) {
+    if (disk_of(id) == disk) return &helper;
+  }
+  return nullptr;
+}
+
+StripeRef Stripes::find(const StepName& step, uint64_t hash, std::optional<uint32_t> row) const {
+  for (const StripeRef& held : of(step)) {
+    if (held->hash == hash && held->row == row.value_or(held->row)) return held;
+  }
+  return nullptr;
+}
+
+void Stripes::add(const Stripe& stripe, const Holders& partners, std::function<void(Result<>)> done) {
+  // A sender's may have the same records on other holders.
+  if (const StripeRef held =
+          partners.empty() ? nullptr : find(step_of(stripe), hash_of_records(stripe), stripe.row)) {
+    add_partners(held->partners, partners);
+    return node_.loop.post([done = std::move(done)] { done({}); });
+  }
+  Buffers bytes = encode_stripe(stripe);
+  const uint64_t size = total_size(bytes);
+  journal_.append(std::move(bytes),
+                  [this, head = Stripe{stripe.run, stripe.members, {}, stripe.row}, size, partners,
+                   done = std::move(done)](const Result<Journal::EntryId>& entry) {
+                    done(entry.map([&](Journal::EntryId synced) { insert(head, size, synced, partners); }));
+                  });
+}
+
+void Stripes::recover(Journal::EntryId entry, const Buffer& bytes) {
+  const Result<Stripe> stripe = decode_stripe(bytes);
+  node_.count(stripe ? "stripes_recovered" : "record_damaged");
+  if (stripe) return insert(*stripe, bytes.size(), entry);
+  spdlog::error("skipping a damaged stripe: {}", stripe.error().message);
+  journal_.release(entry);
+}
+
+void Stripes::insert(const Stripe& head, uint64_t size, Journal::EntryId entry, const Holders& partners) {
+  const StepName step = step_of(head);
+  const StripeRef held = std::make_shared<HeldStripe>(HeldStripe{step, {}, size, node_.loop.now(), entry});
+  held->hash = hash_of_records(head);
+  held->row = head.row;
+  for (const auto& [header, holder, disk] : head.members)
+    held->members.push_back({version_of(header), header.body_size(), Incarnation{holder}, disk});
+  add_partners(held->partners, partners);
+  by_step_[step].push_back(held);
+  held_bytes_ += size;
+  on_change();
+}
+
+Task<Result<Stripe>> Stripes::load(StripeRef held) {
+  if (!held->entry) co_return fail(Code::kUnavailable, "the stripe has been dropped");
+  const Inbox<Result<Buffer>> read(node_.loop);
+  journal_.read(*held->entry, read.sink());
+  const Result<Buffer> bytes = co_await read;
+  co_return bytes.and_then(decode_stripe);
+}
+
+void Stripes::note_safe(const StepName& step, std::span<const RecordVersion> records, const Holders& heirs) {
+  const std::set<RecordVersion> safe(records.begin(), records.end());
+  for (const StripeRef& held : of(step)) {
+    for (HeldStripe::Member& member : held->members) {
+      if (!safe.contains(member.version)) continue;
+      member.state = HeldStripe::Member::State::kSafe;
+      add_partners(member.heirs, heirs);
+    }
+    if (!held->owes_tidying && std::ranges::all_of(held->members, &HeldStripe::Member::is_safe)) drop(held);
+  }
+  on_change();
+}
+
+void Stripes::note_fellows(const StepName& step, std::span<const RecordKey> records,
+                           const Holders& fellows) const {
+  const auto key_of = [](const HeldStripe::Member& member) { return member.version.key; };
+  for (const StripeRef& held : of(step)) {
+    if (!std::ranges::equal(held->members, records, {}, key_of)) continue;
+    add_partners(held->fellows, fellows);
+    held->is_outdated = false;
+  }
+}
+
+void Stripes::note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Member::State state) const {
+  if (member.is_safe() || std::exchange(member.state, state) == state) return;
+  held.rebuilding.start_afresh();
+  held.storing.start_afresh();
+  on_doubt();
+  on_change();
+}
+
+void Stripes::drop(const StripeRef& held) {
+  if (!held->entry) return;
+  journal_.release(*std::exchange(held->entry, std::nullopt));
+  held_bytes_ -= held->size;
+  for (HeldStripe::Member& member : held->members) member.state = HeldStripe::Member::State::kSafe;
+  const auto stripes = by_step_.find(held->step);
+  std::erase(stripes->second, held);
+  if (stripes->second.empty()) by_step_.erase(stripes);
+  on_change();
+}
+
+void Stripes::abandon(const StripeRef& held) {
+  constexpr Duration kRemembered = 1min;
+  if (node_.loop.now() >= abandoned_until_) abandoned_.clear();
+  abandoned_until_ = node_.loop.now() + kRemembered;
+  for (const HeldStripe::Member& member : held->members) {
+    if (!member.is_safe()) abandoned_.emplace(held->step, member.version.key);
+  }
+  drop(held);
+}
+
+bool Stripes::was_abandoned(const StepName& step, const RecordKey& key) const {
+  return abandoned_.contains({step, key});
+}
+
+bool Stripes::has_had_any() const { return !by_step_.empty() || node_.loop.now() < abandoned_until_; }
+
+std::vector<StripeRef> Stripes::of(const StepName& step) const {
+  const auto stripes = by_step_.find(step);
+  return stripes == by_step_.end() ? std::vector<StripeRef>() : stripes->second;
+}
+
+}  // namespace tp

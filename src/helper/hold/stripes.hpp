@@ -1,0 +1,112 @@
+// The stripes whose parity a helper holds, on its disk alone, until none of their records needs it.
+#pragma once
+
+#include "common/env/journal.hpp"
+#include "common/format/stripe.hpp"
+#include "helper/hold/attempts.hpp"
+#include "helper/hold/messages.hpp"
+#include "helper/node/node.hpp"
+
+namespace tp {
+
+// Keeps the latest few, and the latest last.
+void add_partners(Holders& partners, const Holders& others);
+
+struct HeldStripe {
+  struct Member {
+    enum class State : uint8_t {
+      kWithHolder,  // Who will write it.
+      kOverdue,     // Its holder has it, but this helper is to write it.
+      kMissing,     // Its holder has gone, is silent or does not have it.
+      kSafe,        // Without this stripe: in the store, in this helper's holdings, or on enough other disks.
+    };
+    RecordVersion version;
+    uint64_t size = 0;
+    Incarnation holder{};  // That gave its receipt.
+    uint64_t disk = 0;
+    Holders heirs;  // That it was passed on to.
+    State state = State::kWithHolder;
+    bool awaited = false;  // By an assembler.
+    uint32_t copies = 0;   // Besides its holder's, as that has last said.
+
+    [[nodiscard]] bool is_safe() const { return state == State::kSafe; }
+    [[nodiscard]] bool is_missing() const { return state == State::kMissing; }
+    [[nodiscard]] bool is_due() const { return !is_safe() && (awaited || state != State::kWithHolder); }
+  };
+  StepName step;
+  std::vector<Member> members;
+  uint64_t size = 0;
+  Instant since;                          // Its holders are trusted to write their records.
+  std::optional<Journal::EntryId> entry;  // Empty once it is dropped.
+  uint64_t hash = 0;                      // Of its records.
+  uint32_t row = 0;
+  Holders fellows;  // That have its other parities. A restart forgets them, and the parities then meet in the
+                    // store.
+  bool is_outdated = false;   // The pool has been set to bear more failures than it has parities.
+  bool owes_tidying = false;  // As Held::owes_tidying.
+  Holders partners;           // Other helpers that have synced it.
+  Attempts rebuilding;        // These two are repair's.
+  Attempts copying;
+  Attempts storing;
+  Instant exposed_since = Instant::max();
+  Instant lacks_since = Instant::max();  // A record.
+  std::optional<Instant> stuck_since;    // A record that is due can be neither fetched nor rebuilt.
+  size_t failures_with_store = 0;
+
+  // Nothing protects its other records while one that is missing cannot be rebuilt.
+  [[nodiscard]] bool is_broken() const {
+    return stuck_since && std::ranges::any_of(members, &Member::is_missing);
+  }
+};
+using StripeRef = std::shared_ptr<HeldStripe>;
+
+class Stripes {
+ public:
+  Stripes(Node& node, Journal& journal) : node_(node), journal_(journal) {}
+
+  // Holds it once it is synced, unless it does already. `done` runs later.
+  void add(const Stripe& stripe, const Holders& partners, std::function<void(Result<>)> done);
+  // An entry that the journal had at the start.
+  void recover(Journal::EntryId entry, const Buffer& bytes);
+  // kCorrupt if it is damaged.
+  Task<Result<Stripe>> load(StripeRef held);
+  // Drops the stripes that this leaves with nothing to protect. `heirs` have them now.
+  void note_safe(const StepName& step, std::span<const RecordVersion> records, const Holders& heirs = {});
+  // The sender's word on who has the other parities of the stripe of these records.
+  void note_fellows(const StepName& step, std::span<const RecordKey> records, const Holders& fellows) const;
+  // Unless it is safe.
+  void note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Member::State state) const;
+  // Only if its records are safe, its step is published, or it is in the store or on enough other disks.
+  void drop(const StripeRef& held);
+  // The same, for one that is damaged or has been left in the store, so that its records may be lost.
+  void abandon(const StripeRef& held);
+  // These two remember such a stripe for longer than a commit of its records can take.
+  [[nodiscard]] bool was_abandoned(const StepName& step, const RecordKey& key) const;
+  [[nodiscard]] bool has_had_any() const;
+
+  [[nodiscard]] const std::map<StepName, std::vector<StripeRef>>& by_step() const { return by_step_; }
+  [[nodiscard]] std::vector<StripeRef> of(const StepName& step) const;
+  // By the hash of its records. Null if there is none.
+  [[nodiscard]] StripeRef find(const StepName& step, uint64_t hash, std::optional<uint32_t> row = {}) const;
+  [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
+
+  std::function<void()> on_change;
+  std::function<void()> on_doubt;  // A record that is not safe has changed its state.
+
+ private:
+  void insert(const Stripe& head, uint64_t size, Journal::EntryId entry, const Holders& partners = {});
+
+  Node& node_;
+  Journal& journal_;
+  uint64_t held_bytes_ = 0;
+  std::map<StepName, std::vector<StripeRef>> by_step_;
+  std::set<std::pair<StepName, RecordKey>> abandoned_;
+  Instant abandoned_until_;
+};
+
+// The helper's name in receipts, which outlasts its incarnations.
+inline uint64_t disk_of(const HelperId& helper) { return checksum(bytes_of(helper)); }
+// That incarnation, or else a later one with its disk. Null if there is neither.
+const HelperEntry* helper_with(const Directory& directory, Incarnation incarnation, uint64_t disk);
+
+}  // namespace tp

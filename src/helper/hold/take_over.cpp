@@ -1,0 +1,117 @@
+#include "helper/hold/take_over.hpp"
+
+#include "common/async/side_by_side.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kStripesAtOnce = 16;
+
+static_assert(kMaxStripeRows == 2, "a fellow has the one other row");
+
+void trim_to(uint64_t room, std::vector<Obtained>& obtained) {
+  size_t count = 0;
+  for (uint64_t bytes = 0; count < obtained.size() && bytes < room; ++count)
+    bytes += obtained[count].record.header.body_size();
+  obtained.resize(count);
+}
+
+}  // namespace
+
+std::vector<size_t> unprotected_members(const HeldStripe& stripe, const Node& node) {
+  // Their holders count on each helper that has the stripe, so each takes them over.
+  const bool takes_all = stripe.is_broken();
+  std::vector<size_t> positions;
+  for (size_t i = 0; i < stripe.members.size(); ++i) {
+    const HeldStripe::Member& member = stripe.members[i];
+    if (!member.is_safe() && (takes_all || member.is_missing() || (member.is_due() && node.draining)))
+      positions.push_back(i);
+  }
+  return positions;
+}
+
+void TakeOver::note_held(const StepName& step, std::span<const StripeRef> stripes) {
+  std::vector<HeldRef> records;
+  for (const StripeRef& stripe : stripes) {
+    for (const HeldStripe::Member& member : stripe->members) {
+      const HeldRef held = holdings_.find(step, member.version);
+      if (held && held->entry && member.is_due()) records.push_back(held);
+    }
+  }
+  adopt(step, records);
+}
+
+Task<Result<TakeOver::Outcome>> TakeOver::take(std::vector<StripeRef> stripes, Choice choose,
+                                               Sources& sources, bool may_overfill) {
+  Outcome outcome;
+  std::vector<Obtained> obtained;
+  const auto see_to = [&](size_t index) -> Task<> {
+    const StripeRef stripe = stripes[index];
+    const std::vector<size_t> wanted = choose(*stripe);
+    std::vector<Obtained> some = co_await sources.obtain(stripe, wanted);
+    if (some.size() < wanted.size()) {
+      if (!stripe->stuck_since) stripe->stuck_since = node_.loop.now();
+      outcome.stuck.push_back(stripe);
+    } else if (!stripe->owes_tidying) {
+      stripe->stuck_since.reset();
+    }
+    std::ranges::move(some, std::back_inserter(obtained));
+  };
+  co_await side_by_side(node_.loop, stripes.size(), kStripesAtOnce, see_to);
+  // Meanwhile some may have been stored, or taken over by another task.
+  std::set<RecordVersion> needed;
+  for (const StripeRef& stripe : stripes) {
+    for (const HeldStripe::Member& member : stripe->members) {
+      if (!member.is_safe()) needed.insert(member.version);
+    }
+  }
+  std::erase_if(obtained,
+                [&](const Obtained& one) { return !needed.contains(version_of(one.record.header)); });
+  if (!may_overfill) trim_to(holdings_.disk_room(), obtained);
+  if (obtained.empty()) co_return outcome;
+  Result<Loaded> kept = co_await keep(stripes.front()->step, std::move(obtained));
+  if (!kept) co_return fail(kept.error());
+  outcome.kept = std::move(*kept);
+  co_return outcome;
+}
+
+Task<Result<Loaded>> TakeOver::keep(StepName step, std::vector<Obtained> obtained) {
+  std::vector<Record> records;
+  records.reserve(obtained.size());
+  for (const Obtained& one : obtained) records.push_back(one.record);
+  const Inbox<Result<>> synced(node_.loop);
+  holdings_.add(std::move(records), synced.sink());
+  const Result<> outcome = co_await synced;
+  if (!outcome) co_return fail(outcome.error());
+  Loaded kept;
+  for (Obtained& one : obtained) {
+    const HeldRef held = holdings_.find(step, version_of(one.record.header));
+    if (!held || !held->entry) continue;
+    if (one.holder && one.holder != node_.self.incarnation) held->add_partners({*one.holder});
+    kept.held.push_back(held);
+    kept.records.push_back(std::move(one.record));
+  }
+  adopt(step, kept.held);
+  co_return kept;
+}
+
+// Records that are synced here no longer need their stripe.
+void TakeOver::adopt(const StepName& step, std::span<const HeldRef> records) {
+  if (records.empty()) return;
+  std::vector<RecordVersion> versions;
+  versions.reserve(records.size());
+  for (const HeldRef& held : records) versions.push_back(held->version);
+  // The holders of the other parities are to hear when the records are safe.
+  const std::set<RecordVersion> adopted(versions.begin(), versions.end());
+  for (const StripeRef& stripe : stripes_.of(step)) {
+    for (const HeldStripe::Member& member : stripe->members) {
+      if (stripe->fellows.empty() || !adopted.contains(member.version)) continue;
+      for (const Incarnation fellow : stripe->fellows)
+        holdings_.find(step, member.version)->add_parity(fellow, 1 - stripe->row);
+    }
+  }
+  watchlist_.rescue(step, records);
+  stripes_.note_safe(step, versions);
+}
+
+}  // namespace tp

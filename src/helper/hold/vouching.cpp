@@ -1,0 +1,134 @@
+#include "helper/hold/vouching.hpp"
+
+#include "common/protocol/tuning.hpp"
+#include "helper/hold/pack_rules.hpp"
+
+namespace tp {
+namespace {
+
+class Confirmation {
+ public:
+  Confirmation(Node& node, Presence& presence, StepName step, std::vector<HeldBlock> blocks, Instant came)
+      : node_(node), presence_(presence), step_(std::move(step)), blocks_(std::move(blocks)), came_(came) {}
+
+  Task<std::vector<bool>> run(Instant deadline) {
+    for (bool listens = false;;) {
+      look();
+      const Instant now = node_.loop.now();
+      const auto count = static_cast<size_t>(std::ranges::count(confirmed_, true));
+      // Where the vote was slow, so are sound holders, and giving up on them would only repeat the vote.
+      if (count > 0) deadline = std::min(deadline, now + std::max(kLeastLate, kLateFactor * (now - came_)));
+      if (count == blocks_.size() || now >= deadline) co_return confirmed_;
+      if (!std::exchange(listens, true)) scope_.spawn(listen());
+      co_await changed_.until(deadline);
+    }
+  }
+
+ private:
+  Task<> listen() {
+    for (;;) {
+      co_await presence_.news(node_.loop.now() + kQueueSlack);
+      changed_.ring();
+    }
+  }
+
+  // Any holder but the first may have only parity.
+  [[nodiscard]] bool is_vouched_for(const Holders& holders) const {
+    return std::ranges::any_of(holders, [&](Incarnation holder) {
+      const std::optional<AreYouThere::Reply> answer = presence_.answer_since(holder, since_);
+      return answer ? holder == holders.front() || !answer->has_parity : presence_.has_drained(holder);
+    });
+  }
+
+  void look() {
+    const bool first_holders_are_late = node_.loop.now() - began_ >= kQueueSlack;
+    std::map<Incarnation, std::vector<size_t>> of_parity;
+    for (size_t i = 0; i < blocks_.size(); ++i) {
+      confirmed_[i] = confirmed_[i] || is_vouched_for(blocks_[i].holders);
+      if (confirmed_[i]) continue;
+      for (const Incarnation holder : blocks_[i].holders) {
+        if (!presence_.answer_since(holder, since_)) {
+          presence_.ask(holder);
+        } else if (first_holders_are_late && !being_asked_.contains(holder)) {
+          of_parity[holder].push_back(i);
+        }
+      }
+    }
+    for (auto& [holder, positions] : of_parity) scope_.spawn(ask_for(holder, std::move(positions)));
+  }
+
+  Task<> ask_for(Incarnation holder, std::vector<size_t> positions) {
+    being_asked_.insert(holder);
+    CanYouGive question{holder, step_, {}};
+    for (const size_t position : positions) question.keys.push_back(blocks_[position].key);
+    const LinkId link = node_.peers.link(node_.directory.helper(holder)->identity.address);
+    const Result<std::vector<bool>> answer = co_await node_.rpc.ask(link, question, kAnswerBy);
+    node_.count("parity_asked_for_a_commit");
+    for (size_t i = 0; answer && i < std::min(positions.size(), answer->size()); ++i) {
+      if ((*answer)[i]) confirmed_[positions[i]] = true;
+    }
+    changed_.ring();
+    co_await sleep(node_.loop, kLookInterval);
+    being_asked_.erase(holder);
+  }
+
+  Node& node_;
+  Presence& presence_;
+  StepName step_;
+  std::vector<HeldBlock> blocks_;
+  std::vector<bool> confirmed_ = std::vector<bool>(blocks_.size());
+  Instant came_;
+  Instant began_ = node_.loop.now();
+  Instant since_ = std::max(came_, began_ - kMostLate) - kLookInterval;
+  std::set<Incarnation> being_asked_;
+  Bell changed_{node_.loop};
+  Scope scope_;
+};
+
+bool can_give(Presence& presence, const Holdings& holdings, const Stripes& stripes, const StepName& step,
+              const RecordKey& key, Instant since) {
+  const auto is_synced = [](const HeldRef& held) { return held->entry.has_value(); };
+  if (std::ranges::any_of(holdings.find(step, {&key, 1}), is_synced)) return true;
+  const auto answers = [&](Incarnation helper) {
+    presence.ask(helper);
+    return presence.answer_since(helper, since).has_value();
+  };
+  const auto is_away = [&](const HeldStripe::Member& member) {
+    if (member.is_safe() || presence.has_drained(member.holder)) return false;
+    return !answers(member.holder) || member.is_missing();
+  };
+  bool is_needed = false;
+  for (const StripeRef& stripe : stripes.of(step)) {
+    const auto own = std::ranges::find(stripe->members, key, [](const auto& one) { return one.version.key; });
+    if (own == stripe->members.end()) continue;
+    is_needed = true;
+    if (own->is_safe() || std::ranges::count_if(stripe->members, is_away) <=
+                              1 + std::ranges::count_if(stripe->fellows, answers))
+      return true;
+  }
+  return !is_needed && !stripes.was_abandoned(step, key);
+}
+
+}  // namespace
+
+Task<std::vector<bool>> confirm_blocks(Node& node, Presence& presence, StepName step,
+                                       std::vector<HeldBlock> blocks, Instant came, Instant deadline) {
+  Confirmation confirmation(node, presence, std::move(step), std::move(blocks), came);
+  co_return co_await confirmation.run(deadline);
+}
+
+Task<> answer_can_give(Node& node, Presence& presence, const Holdings& holdings, const Stripes& stripes,
+                       CanYouGive question, Caller caller) {
+  const Instant since = node.loop.now() - kLookInterval;
+  std::vector<bool> given(question.keys.size());
+  for (Instant deadline = node.loop.now() + kMostLate;;) {
+    for (size_t i = 0; i < given.size(); ++i)
+      given[i] = given[i] || can_give(presence, holdings, stripes, question.step, question.keys[i], since);
+    if (std::ranges::count(given, true) > 0) deadline = std::min(deadline, node.loop.now() + kQueueSlack);
+    if (std::ranges::count(given, false) == 0 || node.loop.now() >= deadline) break;
+    co_await presence.news(deadline);
+  }
+  caller.reply(given);
+}
+
+}  // namespace tp

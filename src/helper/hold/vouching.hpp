@@ -1,0 +1,25 @@
+// Whether a block can still be had, as a commit must know before it answers. Both holders may have gone since
+// they gave their receipts, and parity is worth only as much as the holders of its other records.
+#pragma once
+
+#include "helper/hold/holdings.hpp"
+#include "helper/hold/presence.hpp"
+
+namespace tp {
+
+struct HeldBlock {
+  RecordKey key;
+  Holders holders;
+};
+
+// For each block, whether one of its holders has drained, or shows now that it can give the block. Once some
+// are confirmed, the others get only a little longer, and all have until the deadline at most. Answers count
+// from when the commit `came`, unless its vote was long.
+Task<std::vector<bool>> confirm_blocks(Node& node, Presence& presence, StepName step,
+                                       std::vector<HeldBlock> blocks, Instant came, Instant deadline);
+
+// The answer of a helper that holds parity.
+Task<> answer_can_give(Node& node, Presence& presence, const Holdings& holdings, const Stripes& stripes,
+                       CanYouGive question, Caller caller);
+
+}  // namespace tp

@@ -1,0 +1,378 @@
+#include "helper/hold/write_back.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "common/async/heartbeat.hpp"
+#include "common/format/pack.hpp"
+#include "common/store/results.hpp"
+#include "helper/hold/step_files.hpp"
+#include "helper/node/tidy.hpp"
+
+namespace tp {
+namespace {
+
+constexpr int kWriters = 4;  // While some read records back, the others write.
+// A small pack takes the time of its requests, and little memory. So more may be on their way.
+constexpr int kWritersOfSmallPacks = 12;
+constexpr uint64_t kSmallPackBytes = uint64_t{512} << 10;
+constexpr Duration kIntakePoll = 20ms;
+constexpr Duration kMayBePublished = 5s;  // The step of a record of this age.
+constexpr Duration kRewritePause = 500ms;
+constexpr Duration kRecoveryWait = 200ms;  // For the step's other records to be read.
+constexpr Duration kFlushLimit = 5s;       // Then the assembler turns to the other holders.
+// Packs that an assembler waits for go ahead of the rest, and among themselves in the order of asking.
+constexpr Duration kHeadStart = 24h;
+
+// At most, or 0 if this helper has not heard of the run.
+size_t blocks_in(const Node& node, const StepName& step) {
+  const RunRef run = node.directory.run(step.run);
+  return run ? run->declaration.slot_count() : 0;
+}
+
+// True if `rm --all` has deleted this very run. Its step's folder is then empty.
+Result<bool> clear_if_deleted(Store& store, const StepName& step) {
+  const Result<bool> marked = has_file(store, layout::deleted(step.run));
+  if (!marked || !*marked) return marked;
+  return read_run_info(store, step.run).and_then([&](const RunInfo& /*of_this_uid*/) {
+    return remove_all_but(store, step, {}).map([] { return true; });
+  });
+}
+
+// kCorrupt, with nothing written, if a record no longer has the checksums that it was staged with.
+Result<> put_pack(Store& store, const StepName& step, const std::string& name,
+                  const std::vector<Record>& records, uint64_t leaves_free) {
+  for (const Record& record : records) {
+    if (Result<> intact = check_body(record.header, record.body); !intact) return intact;
+  }
+  return put_step_file_leaving(store, step, name, encode_pack(records), leaves_free);
+}
+
+}  // namespace
+
+WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes,
+                     std::function<IntakeLoad()> intake_load)
+    : node_(node),
+      holdings_(holdings),
+      stripes_(stripes),
+      intake_load_(std::move(intake_load)),
+      room_(node, holdings),
+      work_(node.loop),
+      written_(node.loop) {
+  node_.serve(this, &WriteBack::on_stored);
+  node_.serve(this, &WriteBack::on_still_packing);
+  for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer(i == 0 ? Takes::kAwaited : Takes::kAny));
+  for (int i = 0; i < kWritersOfSmallPacks; ++i) scope_.spawn(run_writer(Takes::kSmall));
+  scope_.spawn(holdings_.recover(stripes_, [this](const HeldRef& held) {
+    room_.note_backlog();
+    take(held->step, {&held, 1}, kRecoveryWait);
+    Pending& pending = pending_[held->step];
+    pending.whole = pending.urgent = true;
+    requeue(held->step, pending);
+  }));
+}
+
+void WriteBack::take(const StepName& step, std::span<const HeldRef> records, Duration longest) {
+  Pending& pending = pending_[step];
+  for (const HeldRef& held : records) {
+    if (held->entry && std::exchange(held->role, Held::Role::kPacker) != Held::Role::kPacker)
+      enqueue(pending, held);
+  }
+  const Instant due = node_.loop.now() + std::min(longest, wait_of(step, pending));
+  if (due < pending.due) work_.notify();
+  pending.due = std::min(pending.due, due);
+  requeue(step, pending);
+}
+
+void WriteBack::take_now(const StepName& step, std::span<const HeldRef> records) {
+  take(step, records, 0s);
+  Pending& pending = pending_[step];
+  pending.whole = pending.urgent = true;
+  requeue(step, pending);
+  work_.notify();
+}
+
+void WriteBack::enqueue(Pending& pending, const HeldRef& held) {
+  pending.queue.push_back(held);
+  pending.bytes += held->size;
+}
+
+// An assembler asks for several steps at once. Only a run's oldest has the whole head start, from when it
+// becomes so, and thus runs take turns.
+void WriteBack::requeue(const StepName& step, Pending& pending) {
+  const Instant due = pending.resting || pending.due == Instant::max()
+                          ? Instant::max()
+                          : pending.due + (pending.awaited && pending.behind ? kHeadStart / 2 : 0s);
+  const bool yields = !pending.urgent && !pending.queue.empty();
+  turns_.set(step, {due, yields ? std::max(due, pending.queue.front()->since + kLongestYield) : due,
+                    pending.awaited && !pending.behind, pending.bytes <= kSmallPackBytes});
+  const auto next = pending_.upper_bound(step);
+  if (next == pending_.end() || next->first.run != step.run) return;
+  if (std::exchange(next->second.behind, pending.awaited) == pending.awaited) return;
+  if (next->second.awaited) next->second.due = node_.loop.now() - kHeadStart;
+  requeue(next->first, next->second);
+}
+
+Duration WriteBack::wait_of(const StepName& step, const Pending& pending) const {
+  return wait_for_more({pending.queue.size(), pending.bytes}, blocks_in(node_, step),
+                       holdings_.cache_crowded());
+}
+
+// One writer is kept for assemblers, so that they never wait behind a backlog or its retries.
+Task<> WriteBack::run_writer(Takes takes) {
+  for (;;) {
+    const bool crowded = holdings_.crowded();
+    const bool yielding =
+        !pending_.empty() && !crowded && !node_.draining && intake_load_() == IntakeLoad::kPressed;
+    const std::optional<PackQueue::Turn> turn = turns_.next({takes, yielding, crowded}, node_.loop.now());
+    if (const Instant due = turn ? turn->first : Instant::max(); !turn || due > node_.loop.now()) {
+      co_await work_.until(yielding && takes == Takes::kAny ? std::min(due, node_.loop.now() + kIntakePoll)
+                                                            : due);
+      continue;
+    }
+    const auto next = pending_.find(turn->second);
+    Pending& pending = next->second;
+    // So many would race the oldest step for room.
+    if (takes == Takes::kSmall && (store_error_ || room_.is_wary())) {
+      co_await written_.until(Instant::max());
+      continue;
+    }
+    ++pending.writers;
+    co_await see_to(next->first, pending);
+    if (--pending.writers > 0 || !pending.queue.empty()) continue;
+    if (std::exchange(pending.awaited, false)) {  // A later step may be behind it.
+      requeue(next->first, pending);
+      work_.notify();
+    }
+    turns_.set(next->first, {});
+    lacking_room_.erase(next->first);
+    pending_.erase(next);
+  }
+}
+
+bool WriteBack::is_stuck() const {
+  const Instant now = node_.loop.now();
+  return store_error_ || store_full() || (writes_ > 0 && now >= last_move_ + kFlushLimit);
+}
+
+// Writes the step's next pack, or else rests.
+Task<> WriteBack::see_to(StepName step, Pending& pending) {
+  const bool awaited = pending.awaited;
+  const std::vector<HeldRef> mine = next_pack(step, pending);
+  requeue(step, pending);
+  if (mine.empty()) co_return;
+  if (writes_++ == 0) last_move_ = node_.loop.now();
+  uint64_t bytes = 0;
+  for (const HeldRef& held : mine) bytes += held->size;
+  // Packs that have found the ballast whole take its room if the next step drops it just then. So of a run's
+  // steps that lack room, only the oldest is tried, and the oldest that an assembler awaits.
+  const auto oldest = lacking_room_.lower_bound({step.run, 0});
+  Result<> written = fail(Code::kNoSpace, "an earlier step waits for room in the store");
+  if (oldest == lacking_room_.end() || *oldest >= step || (awaited && !pending.behind))
+    written = co_await room_.make_for(step, bytes);
+  if (!written) node_.count("pack_put_off");
+  const RunRef run = node_.directory.run(step.run);
+  if ((!written || store_error_) && (!run || run->closed())) {
+    const Result<bool> deleted = co_await node_.in_store(Lane::kControl, clear_if_deleted, step);
+    if (deleted.value_or(false)) {
+      release(step, mine);
+      written = {};
+    }
+  }
+  if (written && !std::ranges::all_of(mine, is_gone)) written = co_await write_pack(step, mine, awaited);
+  note_outcome(step, written, awaited);
+  --writes_;
+  if (std::ranges::all_of(mine, is_gone)) co_return;
+  put_back(pending, mine);
+  pending.awaited |= awaited;
+  if (std::exchange(pending.resting, true)) co_return;
+  requeue(step, pending);
+  co_await sleep(node_.loop, kRewritePause);
+  pending.resting = false;
+  pending.whole = pending.urgent = true;
+  pending.due = node_.loop.now();
+  requeue(step, pending);
+  work_.notify();
+}
+
+void WriteBack::note_outcome(const StepName& step, const Result<>& written, bool awaited) {
+  last_move_ = node_.loop.now();
+  written_.notify();
+  const bool lacks_room = !written && written.error().code == Code::kNoSpace;
+  if (!lacks_room) lacking_room_.erase(step);
+  if (written) return store_error_.reset();
+  if (!store_error_ && !(lacks_room && store_full()))
+    spdlog::warn("cannot write to the store: {}", written.error().message);
+  store_error_ = written.error();
+  if (awaited || !lacks_room) ++failures_;  // An awaited pack may get the room that another does not.
+  node_.count("pack_write_failed");
+  room_.note_backlog();
+  if (!lacks_room) return;
+  lacking_room_.insert(step);
+  room_.note_no_space();
+}
+
+// A second holder that cannot write either leaves records to their packer again. If both tried, a store that
+// has been full would need room for both.
+void WriteBack::put_back(Pending& pending, std::span<const HeldRef> records) {
+  std::vector<HeldRef> left(records.begin(), records.end());
+  left.insert(left.end(), pending.queue.begin(), pending.queue.end());
+  pending.queue.clear();
+  pending.bytes = 0;
+  for (const HeldRef& held : left) {
+    if (is_gone(held)) continue;
+    if (!node_.draining && node_.directory.is_active(held->packer)) {
+      held->role = Held::Role::kBackup;
+    } else {
+      enqueue(pending, held);
+    }
+  }
+}
+
+// Takes as many records as fit in a pack, and plans another for the rest.
+std::vector<HeldRef> WriteBack::next_pack(const StepName& step, Pending& pending) {
+  std::vector<HeldRef> mine;
+  uint64_t bytes = 0;
+  uint64_t read_back_bytes = 0;
+  uint64_t index_bytes = 0;
+  const uint64_t most_read_back = most_read_back_bytes(blocks_in(node_, step));
+  while (!pending.queue.empty() && bytes < kMostPackBytes && read_back_bytes < most_read_back &&
+         index_bytes < kMostIndexBytes) {
+    const HeldRef held = std::move(pending.queue.front());
+    pending.queue.pop_front();
+    pending.bytes -= held->size;
+    if (is_gone(held)) continue;
+    bytes += held->size;
+    index_bytes += held->header_memory;
+    if (!held->cached) read_back_bytes += held->memory;
+    mine.push_back(held);
+  }
+  if (pending.queue.empty()) {
+    pending.due = Instant::max();
+    pending.whole = pending.urgent = pending.awaited = false;
+  } else if (!pending.whole) {
+    pending.due = node_.loop.now() + wait_of(step, pending);
+  }
+  return mine;
+}
+
+Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, bool awaited) {
+  const Instant stale = node_.loop.now() - kMayBePublished;
+  const auto is_old = [&](const HeldRef& held) { return !held->fresh || held->since < stale; };
+  // A write that failed may have got as far as that look, and each further one would leave another pack.
+  const bool is_retry = std::ranges::any_of(mine, [](const HeldRef& held) { return held->owes_tidying; });
+  if (is_retry || (!awaited && std::ranges::any_of(mine, is_old))) {
+    const Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, step);
+    if (!published) co_return fail(published.error());
+    if (*published) {
+      node_.count("records_dropped_as_published", mine.size());
+      release(step, mine);
+      co_return Result<>();
+    }
+  }
+  Loaded pack = co_await holdings_.load(mine);
+  const auto reminder = std::ranges::find_if_not(pack.held, is_gone);
+  if (reminder == pack.held.end()) co_return Result<>();
+  (*reminder)->owes_tidying = true;
+  const std::string name =
+      fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, layout::kPackSuffix);
+  uint64_t bytes = 0;
+  for (const Record& record : pack.records) bytes += record.header.body_size();
+  ++puts_;
+  last_put_ = node_.loop.now();
+  Result<> written = co_await node_.in_store(Lane::kBulk, put_pack, step, name, std::move(pack.records),
+                                             room_.leaves_free(step.run));
+  if (const RunRef run = node_.directory.run(step.run); written && (!run || run->closed()))
+    written = co_await node_.in_store(Lane::kControl, tidy_if_deleted, step);
+  --puts_;
+  if (!written && written.error().code == Code::kCorrupt) {
+    for (const HeldRef& held : pack.held) holdings_.uncache(*held);  // The next try reads them from the disk.
+  }
+  if (!written) co_return written;
+  node_.count("packs_written");
+  node_.count("pack_bytes_written", bytes);
+  release(step, pack.held);
+  co_return written;
+}
+
+// Drops records that are durable in the store or published, and tells their other holders.
+void WriteBack::release(const StepName& step, std::span<const HeldRef> records) {
+  for (auto& [address, versions] : by_partner(node_.directory, records))
+    node_.rpc.tell(node_.peers.link(address), Stored{step, std::move(versions)});
+  for (const HeldRef& held : records) {
+    held->stored = true;
+    holdings_.drop(held);
+  }
+}
+
+void WriteBack::on_stored(const Stored& notice, const Caller& /*caller*/) {
+  stripes_.note_safe(notice.step, notice.records);
+  for (const RecordVersion& version : notice.records) {
+    const HeldRef held = holdings_.find(notice.step, version);
+    if (!held || held->owes_tidying) continue;
+    held->stored = true;
+    holdings_.drop(held);
+  }
+  written_.notify();
+}
+
+void WriteBack::on_still_packing(const StillPacking& question, const Caller& caller) {
+  // A full store has no more room for the asker's copies.
+  const bool fails_here = store_error_ && store_error_->code != Code::kNoSpace;
+  std::vector<StepName> steps;
+  for (const StepName& step : question.steps) {
+    const auto pending = pending_.find(step);
+    if (question.to != node_.self.incarnation || fails_here || pending == pending_.end()) continue;
+    steps.push_back(step);
+    if (question.hurry) take_now(step, {});
+  }
+  caller.reply(steps);
+}
+
+std::vector<HeldRef> WriteBack::start_flush(const Flush& request) {
+  std::vector<HeldRef> awaited;
+  for (const HeldRef& held : holdings_.of(request.step)) {
+    const bool wanted =
+        held->entry && (request.all || std::ranges::binary_search(request.slots, held->version.key.slot));
+    if (wanted && held->role == Held::Role::kBackup) node_.count("backup_flushed_on_request");
+    if (wanted || held->role == Held::Role::kPacker) awaited.push_back(held);
+  }
+  if (awaited.empty()) return awaited;
+  take(request.step, awaited, request.need == Need::kAwaited ? -kHeadStart : 0s);
+  Pending& pending = pending_[request.step];
+  pending.whole = true;
+  pending.urgent |= request.need != Need::kFilling;
+  pending.awaited |= request.need == Need::kAwaited;
+  if (auto before = pending_.find(request.step); before != pending_.begin()) {
+    --before;
+    pending.behind = before->first.run == request.step.run && before->second.awaited;
+  }
+  requeue(request.step, pending);
+  work_.notify();
+  return awaited;
+}
+
+void WriteBack::flush(const Flush& request, const Caller& caller) {
+  std::vector<HeldRef> awaited = start_flush(request);
+  if (awaited.empty() || request.need != Need::kAwaited) return caller.reply(NoReply{});
+  scope_.spawn(answer_flush(request.step, std::move(awaited), caller));
+}
+
+Task<> WriteBack::answer_flush(StepName step, std::vector<HeldRef> awaited, Caller caller) {
+  const Heartbeat heartbeat(node_.loop, caller, kWritingHeartbeat);
+  // Writes that hang must not cost each later step the whole limit again.
+  Instant moved = writes_ > 0 ? last_move_ : node_.loop.now();
+  for (const uint64_t failures = failures_;;) {
+    co_await written_.until(moved + kFlushLimit);
+    const size_t done = std::erase_if(awaited, is_gone);
+    if (awaited.empty()) break;
+    // Second holders would only add to the queue for a store that is slow but working.
+    const auto pending = pending_.find(step);
+    if (done > 0 || (pending != pending_.end() && pending->second.awaited && !pending->second.resting))
+      moved = std::max(moved, last_move_);
+    if (failures_ > failures || node_.loop.now() >= moved + kFlushLimit)
+      co_return caller.refuse(store_error_.value_or(Error{Code::kUnavailable, "the store is slow"}));
+  }
+  caller.reply(NoReply{});
+}
+
+}  // namespace tp

@@ -1,0 +1,218 @@
+#include "helper/ledger/chain.hpp"
+
+#include "common/store/claims.hpp"
+#include "common/store/keys.hpp"
+#include "helper/ledger/left_runs.hpp"
+#include "helper/node/tidy.hpp"
+
+namespace tp {
+namespace {
+
+template <class T>
+Result<T> read_file(Store& store, const std::string& key, FileKind kind) {
+  return store.read_all(key).and_then([&](const Buffer& bytes) {
+    return unwrap<T>(kind, bytes.span()).map_error([&](const Error& error) {
+      return Error{error.code, fmt::format("{}: {}", key, error.message)};
+    });
+  });
+}
+
+Result<> create_file(Store& store, const RunId& run, const std::string& key, const Buffers& contents) {
+  const auto create = [&](const std::string& place) {
+    return store.create(place, contents).map([](bool) {});
+  };
+  return write_run_file(store, run, key, create).map([](bool /*is_home*/) {});
+}
+
+// Epoch 0 if there is none.
+Result<Epoch> highest_link(Store& store, const std::string& folder) {
+  const auto links = list_numbered(store, folder);
+  if (!links || links->empty()) return links.map([](const auto& /*none*/) { return Epoch(); });
+  return store.sync(folder).and_then([&] {
+    return read_file<Epoch>(store, fmt::format("{}/{:012}", folder, links->rbegin()->first),
+                            FileKind::kEpoch);
+  });
+}
+
+// A run that an earlier release has put away has no link, and its chain begins at its last snapshot.
+Result<Epoch> first_epoch(Store& store, const RunId& run, bool is_closed) {
+  const Result<uint64_t> last = newest_generation(store, run);
+  if (!last) return fail(last.error());
+  if (is_closed) return Epoch{*last, EpochKind::kClosed, *last};
+  const Result<Currency> currency =
+      read_newest_snapshot(store, run).and_then([&](const StoredSnapshot& stored) {
+        return currency_by_claims(store, run, stored);
+      });
+  if (!currency) return fail(currency.error());
+  if (*currency != Currency::kSuperseded) return Epoch{*last, EpochKind::kParked, *last};
+  return fail(Code::kConflict,
+              "{} was in use when a pool of an earlier release ended; run `tidepool migrate` on that pool",
+              to_string(run));
+}
+
+Result<Epoch> head_in_folder(Store& store, const RunId& run) {
+  const Result<std::vector<StoreEntry>> entries = store.list(layout::run_folder(run));
+  if (!entries) return fail(entries.error());
+  const auto has = [&](const std::string& key) {
+    return std::ranges::count(*entries, key.substr(key.rfind('/') + 1), &StoreEntry::name) > 0;
+  };
+  Result<Epoch> head =
+      has(layout::epoch_folder(run)) ? highest_link(store, layout::epoch_folder(run)) : Epoch();
+  // Its members have nothing under this name, and may have saved blocks that the folder lacks.
+  if (head && !head->parked() && head->folder != 0 && head->folder != layout::folder_hash(run)) {
+    return fail(
+        Code::kConflict,
+        "{} was renamed or copied while it was open, so it can only be read. To go on with it or close "
+        "it, give its folder the former name",
+        to_string(run));
+  }
+  if (!head || head->number > 0) return head;
+  const bool is_closed = has(layout::closed(run));
+  const bool has_past = is_closed || has(layout::ledger_folder(run)) || has(folder_of(layout::claim(run, 0)));
+  return has_past ? first_epoch(store, run, is_closed) : head;
+}
+
+// Readers and listings go by these. The snapshot may have been written while the folder was away.
+Result<> mark_stored(Store& store, const RunId& run, const Result<RunInfo>& info, const Epoch& epoch) {
+  const std::string key = layout::ledger(run, epoch.snapshot);
+  Result<LedgerSnapshot> snapshot = epoch.snapshot == 0
+                                        ? LedgerSnapshot()
+                                        : read_file<LedgerSnapshot>(store, key, FileKind::kLedgerSnapshot);
+  if (!snapshot && snapshot.error().code == Code::kNotFound) {
+    snapshot = read_file<LedgerSnapshot>(store, aside(run, key), FileKind::kLedgerSnapshot);
+    if (const Result<> back = snapshot ? write_snapshot(store, run, epoch.snapshot, *snapshot) : Result<>();
+        !back)
+      return back;
+  }
+  if (!snapshot && !is_damage(snapshot.error())) return fail(snapshot.error());
+  if (epoch.closed()) {
+    const Result<> closed = has_file(store, layout::closed(run)).and_then([&](bool is_marked) {
+      if (is_marked) return store.sync(layout::run_folder(run));
+      return mark_closed(store, run, {epoch.snapshot, snapshot ? snapshot->published : 0});
+    });
+    if (!closed) return closed;
+  }
+  return info && snapshot && snapshot->blocks.empty() ? clear_mark(store, entry_of(*info, epoch))
+                                                      : Result<>();
+}
+
+}  // namespace
+
+Result<StoredRun> read_run(Store& store, const RunId& run) {
+  StoredRun stored{read_run_info(store, run)};
+  if (!stored.info && !is_damage(stored.info.error())) return fail(stored.info.error());
+  const RunId id = stored.info ? stored.info->declaration.id : run;
+  if (id.uid == RunUid::kUnknown) return stored;
+  if (!stored.is_removed()) {
+    Result<Epoch> head = head_in_folder(store, id);
+    if (!head) return fail(head.error());
+    stored.head = std::move(*head);
+    if (stored.head.parked()) return stored;  // Its successor is created in the folder, or not at all.
+  }
+  Result<Epoch> later = highest_link(store, aside(id, layout::epoch_folder(id)));
+  if (!later) return fail(later.error());
+  if (later->number <= stored.head.number) return stored;
+  stored.head = std::move(*later);
+  if (stored.is_removed()) return stored;
+  std::ignore = bring_back(store, id);  // Or else an assembler does.
+  return record_epoch(store, id, stored.head).map([&] { return std::move(stored); });
+}
+
+Result<> check_pool(const RunId& run, const Epoch& head, const PoolName& pool) {
+  if (head.parked() || head.pool.id == pool.id) return {};
+  return fail(Code::kConflict,
+              "{} belongs to another pool that uses this store ({}). Use that pool or another run name, or "
+              "stop that pool with `tidepool down` or SIGTERM. If it is gone for good, run `tidepool adopt`",
+              to_string(run), head.pool.place);
+}
+
+Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool) {
+  Result<StoredRun> stored = read_run(store, run);
+  if (!stored) return fail(stored.error());
+  if (stored->is_removed()) return fail(Code::kNotFound, "the pool has no run {}", to_string(run));
+  if (!stored->info) return fail(stored->info.error());
+  std::ignore = bring_back(store, stored->info->declaration.id);  // A full store must not fail a listing.
+  return check_pool(run, stored->head, pool).map([&] {
+    return entry_of(std::move(*stored->info), std::move(stored->head));
+  });
+}
+
+// Everyone who writes a decided link writes the same, so it takes no exclusive create.
+Result<> record_epoch(Store& store, const RunId& run, const Epoch& epoch) {
+  const Result<RunInfo> info = read_run_info(store, run);
+  if (!info && !is_damage(info.error())) return fail(info.error());
+  const bool is_away = !info && info.error().code == Code::kNotFound;
+  const std::string home = layout::epoch(run, epoch.number);
+  const std::string key = is_away ? aside(run, home) : home;
+  if (epoch.parked() && !is_away) {
+    if (Result<> marked = mark_stored(store, run, info, epoch); !marked) return marked;
+  }
+  if (epoch.id == ConfigId{}) return {};  // The start of a chain has no link.
+  const Result<Epoch> there = read_file<Epoch>(store, key, FileKind::kEpoch);
+  if (there) return store.sync(folder_of(key));
+  if (!is_damage(there.error())) return fail(there.error());
+  const auto put = [&](const std::string& place) {
+    return store.put(place, {wrap(FileKind::kEpoch, epoch)});
+  };
+  return write_run_file(store, run, home, put).map([](bool /*is_home*/) {});
+}
+
+Result<Epoch> create_epoch(Store& store, const RunEntry& run, const Epoch& next) {
+  const RunId& id = run.declaration.id;
+  const Result<bool> is_there = is_in_store(store, id);
+  if (!is_there) return fail(is_there.error());
+  const std::string key = layout::epoch(id, next.number);
+  if (!run.ledger.parked()) return first_of(store, *is_there ? key : aside(id, key), FileKind::kEpoch, next);
+  if (!*is_there) return fail(removed_error(id));
+  RunEntry resumed = run;
+  resumed.ledger = next;
+  const Result<> marked = store.overlap(2, [&](size_t index) {
+    if (index == 0)
+      return run.ledger.id == ConfigId{} ? fence_off(store, id, run.ledger.snapshot) : Result<>();
+    return next.parked() ? Result<>() : mark_open(store, resumed);
+  });
+  if (!marked) return fail(marked.error());
+  Result<Epoch> first = first_of(store, key, FileKind::kEpoch, next);
+  if (first && !first->parked() && run.ledger.snapshot > 0)
+    std::ignore = clear_mark(store, run);  // Or else a listing does.
+  return first;
+}
+
+Result<> mark_finished(Store& store, const RunId& run) {
+  return create_file(store, run, layout::finished(run), {});
+}
+
+Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, LedgerSnapshot snapshot) {
+  snapshot.pool = later_release();
+  return create_file(store, run, layout::ledger(run, number), {wrap(FileKind::kLedgerSnapshot, snapshot)});
+}
+
+Result<MergedLedger> read_snapshot(Store& store, const RunId& run, uint64_t number) {
+  if (number == 0) return MergedLedger();
+  const std::string key = layout::ledger(run, number);
+  Result<LedgerSnapshot> snapshot = read_file<LedgerSnapshot>(store, key, FileKind::kLedgerSnapshot);
+  if (!snapshot && snapshot.error().code == Code::kNotFound) {
+    Result<LedgerSnapshot> away =
+        read_file<LedgerSnapshot>(store, aside(run, key), FileKind::kLedgerSnapshot);
+    if (away || away.error().code != Code::kNotFound) snapshot = std::move(away);
+  }
+  return snapshot.map(from_snapshot);
+}
+
+Result<MergedLedger> catch_up(Store& store, const RunId& run, MergedLedger ledger) {
+  const Result<StepIndex> published = count_published(store, run);
+  if (!published) return fail(published.error());
+  if (*published <= ledger.published) return ledger;
+  const Result<bool> is_there = is_in_store(store, run);  // They may be the manifests of a namesake.
+  if (!is_there || !*is_there) return is_there.map([&](bool /*no*/) { return std::move(ledger); });
+  if (const Result<> synced = store.sync(layout::manifest_folder(run)); !synced) return fail(synced.error());
+  // No assembler will look at the last step again. A damaged manifest must not stop the run.
+  const Result<bool> tidied = tidy_if_published(store, {run, *published - 1});
+  if (!tidied && tidied.error().code != Code::kCorrupt) return fail(tidied.error());
+  ledger.published = *published;
+  ledger.problem = {};
+  std::erase_if(ledger.votes, [&](const Vote& vote) { return vote.step < *published; });
+  return ledger;
+}
+
+}  // namespace tp

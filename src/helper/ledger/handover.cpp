@@ -1,0 +1,248 @@
+#include "helper/ledger/handover.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "helper/ledger/chain.hpp"
+#include "helper/ledger/look_up.hpp"
+#include "helper/ledger/placement.hpp"
+#include "helper/ledger/roster.hpp"
+
+namespace tp {
+namespace {
+
+constexpr int kMostBallots = 6;
+constexpr int kMostEarlyCopies =
+    3;  // Each that fails leaves its pages with its targets, until an epoch is decided.
+constexpr Duration kBallotPause = 4ms;  // Doubled each time that a rival comes between.
+
+}  // namespace
+
+Handover::Handover(Node& node, Members& members, RunRef run, Terms terms, Flush flush, Turn& turn)
+    : node_(node),
+      members_(members),
+      run_(std::move(run)),
+      id_(run_->declaration.id),
+      from_(run_->ledger),
+      terms_(terms),
+      flush_(std::move(flush)),
+      turn_(turn),
+      targets_(node, run_, terms.targets) {
+  invariant(from_.kind != EpochKind::kClosed, "a closed epoch is the last");
+  if (turn_.from != from_.number) turn_ = {.from = from_.number};
+}
+
+bool Handover::aims_for_store() const { return terms_.aim == Aim::kRest || terms_.aim == Aim::kStop; }
+
+bool Handover::closes() const {
+  return from_.closed() || terms_.aim == Aim::kClose || (!from_.parked() && node_.directory.is_to_close(id_));
+}
+
+bool Handover::is_overtaken() const {
+  const RunRef now = node_.directory.run(id_);
+  return now && now->ledger.number > from_.number;
+}
+
+Task<Result<>> Handover::attempt() {
+  // A new run has just come from the store. Any other may have gone on, in this pool or another.
+  if (from_.parked() && from_.number > 0) {
+    const Result<> current = co_await look_up(node_, members_, id_);
+    if (!current || is_overtaken()) co_return current;
+  }
+  if (!aims_for_store()) {
+    const Result<> found = co_await find_targets();
+    if (!found) co_return found;
+  }
+  if (const std::optional<Epoch>& offer = turn_.offered;
+      offer && ((closes() && !offer->closed()) ||
+                !(aims_for_store() ? offer->parked() : targets_.are_members_of(*offer))))
+    turn_.offered.reset();
+  if (!aims_for_store() && !from_.parked() && !turn_.offered) {
+    const Result<> copied = co_await copy_chosen_votes();
+    if (!copied) co_return copied;
+  }
+
+  for (int ballots = 0; ballots < kMostBallots; ++ballots) {
+    if (ballots > 1) co_await sleep(node_.loop, jittered(node_.loop, kBallotPause * (1 << ballots)));
+    if (turn_.offered) node_.count("handover_offered_again");
+    const size_t page_votes = turn_.offered ? 0 : terms_.targets.page_votes;
+    const std::set<size_t> copied = early_ ? early_->sources() : std::set<size_t>();
+    Sealed sealed = co_await seal_members(node_, run_, turn_.round, page_votes, copied);
+    if (early_) early_->complete(sealed.states);
+    turn_.round = sealed.next_round();
+    if (sealed.later) {
+      members_.learn(id_, *sealed.later);
+      co_return Result<>();
+    }
+    const Result<> proved = co_await prove_head(sealed);
+    if (!proved || is_overtaken()) co_return proved;
+
+    std::optional<Epoch> next = accepted_successor(sealed.states);
+    if (next) node_.count("handover_adopted_nominee");
+    if (!next && !turn_.offered) {
+      Result<Epoch> offer = co_await make_offer(sealed);
+      if (!offer) co_return fail(offer.error());
+      check_link(from_, *offer);
+      turn_.offered = std::move(*offer);
+    }
+    if (!next) next = turn_.offered;
+    if (!suffices(from_, sealed.promised())) continue;
+    const bool is_accepted = co_await nominate(node_, run_, sealed, *next);
+    if (is_accepted) co_return co_await conclude(std::move(*next));
+    node_.count("handover_lost");
+  }
+  co_return fail(Code::kUnavailable, "its members did not take the successor");
+}
+
+Task<Result<>> Handover::find_targets() {
+  const bool may_stay = terms_.aim == Aim::kBetterMembers && !lacks_a_member(node_.directory, *run_);
+  if (may_stay && terms_.disk_fails) targets_.rule_out(node_.self.incarnation);
+  const Result<> found = co_await targets_.find();
+  if (found && may_stay && !targets_.are_better())
+    co_return fail(Code::kUnavailable, "no better members are to be had");
+  co_return found;
+}
+
+Epoch Handover::successor(EpochKind kind, bool quorum_is_lost) const {
+  Epoch next = successor_of(from_, kind, quorum_is_lost);
+  next.pool = node_.pool;
+  next.folder = layout::folder_hash(id_);
+  return next;
+}
+
+Task<Result<>> Handover::copy_chosen_votes() {
+  const std::shared_ptr<Member> own = members_.find(id_, from_.id);
+  const bool is_small = own && own->acceptor().vote_count() < terms_.targets.page_votes;
+  if (is_small || turn_.failed_copies == kMostEarlyCopies) co_return Result<>();
+  const Epoch next = successor(closes() ? EpochKind::kClosing : EpochKind::kOpen, false);
+  Result<std::optional<EarlyCopy>> copy = co_await copy_early(node_, run_, targets_, next);
+  if (!copy) {
+    ++turn_.failed_copies;
+    co_return fail(copy.error());
+  }
+  early_ = std::move(*copy);
+  co_return Result<>();
+}
+
+// Succeeds if the answers show all that the epoch has chosen, or if it has turned out not to be the last.
+Task<Result<>> Handover::prove_head(const Sealed& sealed) {
+  if (from_.parked()) co_return Result<>();
+  if (!suffices(from_, sealed.answered())) {
+    node_.count("handover_waits_for_member");
+    is_in_doubt_ = true;
+    co_return fail(Code::kUnavailable,
+                   "too few of its members answer with their disks; bring them back, or "
+                   "declare them lost with `tidepool forget`");
+  }
+  if (!needs_the_store(from_, sealed.states)) co_return Result<>();
+  std::vector<std::pair<Incarnation, Standing>> witnesses;
+  for (const auto& state : sealed.states) witnesses.emplace_back(state->incarnation, state->standing);
+  if (witnesses == turn_.proved_for) co_return Result<>();
+  const Result<> current = co_await look_up(node_, members_, id_);
+  if (current) turn_.proved_for = std::move(witnesses);
+  co_return current;
+}
+
+Task<Result<MergedLedger>> Handover::read_ledger(const Sealed& sealed) {
+  if (terms_.is_new) co_return MergedLedger();
+  const Standings standings = sealed.answered();
+  const bool has_gaps = lost_a_quorum(from_, standings);
+  Result<MergedLedger> ledger = MergedLedger();
+  if (from_.parked() || has_gaps)
+    ledger = co_await node_.in_store(Lane::kControl, read_snapshot, id_, from_.snapshot);
+  if (!ledger && (from_.parked() || ledger.error().code >= Code::kUnavailable)) co_return ledger;
+  if (has_gaps) {  // What the ledger held when it came out of the store, as a member that any other outbids.
+    MergedLedger earlier = std::move(ledger).value_or(MergedLedger());
+    for (Vote& vote : earlier.votes) vote.ballot = {};
+    MemberStates states = sealed.states;
+    states.emplace_back(
+        LedgerState{.published = earlier.published, .votes = earlier.votes, .last = earlier.last});
+    ledger = merge_states(states, from_.quorum());
+  } else if (!from_.parked()) {
+    ledger = merge_states(sealed.states, from_.quorum());
+  }
+  if (!has_gaps && std::ranges::count(standings, Standing::kIntact) > 0) co_return ledger;
+  co_return co_await node_.in_store(Lane::kControl, catch_up, id_, std::move(*ledger));
+}
+
+Task<Result<Epoch>> Handover::make_offer(const Sealed& sealed) {
+  Result<MergedLedger> ledger = co_await read_ledger(sealed);
+  if (!ledger) co_return fail(ledger.error());
+  const bool quorum_is_lost = lost_a_quorum(from_, sealed.answered());
+  if (aims_for_store()) {
+    const Result<bool> is_settled = co_await settle(*ledger);
+    if (!is_settled) co_return fail(is_settled.error());
+    Epoch next = successor(closes() ? EpochKind::kClosed : EpochKind::kParked, quorum_is_lost);
+    if (*is_settled) co_return co_await put_away(std::move(next), std::move(*ledger));
+    node_.count("parking_found_work");
+    const Result<> found = co_await targets_.find();
+    if (!found) co_return fail(found.error());
+  }
+  Epoch next = successor(closes() ? EpochKind::kClosing : EpochKind::kOpen, quorum_is_lost);
+  co_return co_await install(std::move(next), std::move(*ledger));
+}
+
+Task<Result<Epoch>> Handover::install(Epoch next, MergedLedger ledger) {
+  if (early_ && early_->epoch.number == next.number && early_->epoch.kind == next.kind) {
+    const bool is_whole = co_await targets_.add(early_->epoch, early_->rest_of(ledger));
+    if (is_whole) co_return early_->epoch;
+  }
+  if (early_) ledger = early_->whole_of(std::move(ledger));
+  co_return co_await targets_.install(std::move(next), std::move(ledger));
+}
+
+// True if the store has all there is: the records of these votes, and a manifest for each step that can have
+// one. Nothing may be published from a merge, since a rival's may differ in a vote that was never chosen.
+Task<Result<bool>> Handover::settle(const MergedLedger& ledger) {
+  const bool is_complete =
+      has_step_to_publish(run_->declaration, ledger.published, votes_in_step(ledger, ledger.published).size(),
+                          !ledger.votes.empty(), terms_.aim == Aim::kStop);
+  if (from_.parked() || ledger.votes.empty()) co_return true;
+  const Result<bool> is_there = co_await node_.in_store(Lane::kControl, is_in_store, id_);
+  if (!is_there || !*is_there) co_return is_there.map([](bool /*no*/) { return true; });
+  if (is_complete && !ledger.problem.rests) co_return false;
+  const Result<bool> is_whole = co_await flush_(run_, ledger);
+  co_return is_whole.map([&](bool whole) { return !is_complete || ledger.problem.permanent || !whole; });
+}
+
+Task<Result<Epoch>> Handover::put_away(Epoch next, MergedLedger ledger) {
+  next.id = ConfigId{node_.loop.random()};
+  const bool is_stopped = terms_.aim == Aim::kStop && !ledger.votes.empty();
+  next.has_backlog = is_stopped && next_due(run_->declaration, ledger.published) > ledger.published;
+  if (from_.parked()) co_return next;
+  if (ledger.last && next_due(run_->declaration, ledger.published) > *ledger.last) {
+    const Result<> marked = co_await node_.in_store(Lane::kControl, mark_finished, id_);
+    if (!marked) co_return fail(marked.error());
+    next.kind = EpochKind::kClosed;
+  }
+  if (next.closed()) ledger.visits.clear();
+  if (terms_.aim == Aim::kRest) ledger.visits = keep_while_idle(std::move(ledger.visits));
+  if (ledger.problem.at_fault.empty() && !ledger.problem.permanent)
+    ledger.problem = {};  // Its folder is away.
+  const Result<> written =
+      co_await node_.in_store(Lane::kControl, write_snapshot, id_, next.snapshot, to_snapshot(ledger));
+  co_return written.map([&] { return std::move(next); });
+}
+
+Task<Result<>> Handover::conclude(Epoch next) {
+  if (store_judges(from_, next)) {
+    const Result<Epoch> first = co_await node_.in_store(Lane::kControl, create_epoch, *run_, next);
+    if (!first) co_return fail(first.error());
+    if (first->id != next.id) {
+      node_.count("handover_lost");
+      co_return co_await look_up(node_, members_, id_);
+    }
+  }
+  node_.count("handover_won");
+  if (next.parked() != from_.parked()) node_.count(next.parked() ? "ledger_parked" : "ledger_unparked");
+  if (next.kind == EpochKind::kParked && terms_.aim == Aim::kRest) node_.count("idle_ledger_parked");
+  if (!next.parked() && next.members.size() < next.names()) node_.count("ledger_of_two");
+  spdlog::info("the ledger of {} now has {} members (epoch {})", to_string(id_), next.members.size(),
+               next.number);
+  announce(node_, *run_, next);
+  RunEntry entry = *run_;
+  entry.ledger = std::move(next);
+  node_.directory.learn(std::move(entry));
+  co_return Result<>();
+}
+
+}  // namespace tp

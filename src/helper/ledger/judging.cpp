@@ -1,0 +1,86 @@
+#include "helper/ledger/judging.hpp"
+
+#include <array>
+
+namespace tp {
+namespace {
+
+constexpr uint64_t kEra = 10'000'000;
+
+size_t count_of(const Standings& standings, Standing standing) {
+  return std::ranges::count(standings, standing);
+}
+
+bool may_follow(EpochKind from, EpochKind next) {
+  // clang-format off
+  constexpr std::array<std::array<bool, 4>, 4> kMay{{
+      //             parked open   closing closed
+      /* parked  */ {true,  true,  true,   false},
+      /* open    */ {true,  true,  true,   true},
+      /* closing */ {false, false, true,   true},
+      /* closed  */ {false, false, false,  false},
+  }};
+  // clang-format on
+  return kMay.at(static_cast<size_t>(from)).at(static_cast<size_t>(next));
+}
+
+}  // namespace
+
+bool suffices(const Epoch& epoch, const Standings& standings) {
+  if (count_of(standings, Standing::kIntact) >= epoch.quorum()) return true;
+  if (!std::ranges::all_of(standings, &std::optional<Standing>::has_value)) return false;
+  const size_t wiped = count_of(standings, Standing::kWiped);
+  return wiped == 0 || wiped + count_of(standings, Standing::kForgotten) <= epoch.failures;
+}
+
+// A member keeps its tombstone until each fellow that its etcd lists has heard, so such a fellow would know
+// if it is intact. But a drainer may have left before that, and come back with an empty folder.
+bool needs_the_store(const Epoch& epoch, const MemberStates& states) {
+  const auto is_intact = [](const auto& state) { return state && state->standing == Standing::kIntact; };
+  if (std::cmp_greater_equal(std::ranges::count_if(states, is_intact), epoch.quorum())) return false;
+  const auto is_forgotten = [](const auto& state) {
+    return state && state->standing == Standing::kForgotten;
+  };
+  if (std::cmp_greater_equal(std::ranges::count_if(states, is_forgotten), epoch.quorum())) return true;
+  const auto witness = std::ranges::find_if(states, is_intact);
+  return witness == states.end() || std::ranges::any_of(states, [&](const auto& state) {
+           return !state || state->standing == Standing::kWiped ||
+                  (state->standing == Standing::kRestarted &&
+                   !state->living.contains((*witness)->incarnation));
+         });
+}
+
+bool lost_a_quorum(const Epoch& epoch, const Standings& standings) {
+  return count_of(standings, Standing::kForgotten) >= epoch.quorum();
+}
+
+std::optional<Epoch> accepted_successor(const MemberStates& states) {
+  const Nominee* highest = nullptr;
+  for (const auto& state : states) {
+    if (state && state->accepted && (highest == nullptr || highest->ballot < state->accepted->ballot))
+      highest = &*state->accepted;
+  }
+  return highest == nullptr ? std::nullopt : std::optional(highest->epoch);
+}
+
+Epoch successor_of(const Epoch& from, EpochKind kind, bool quorum_is_lost) {
+  const uint64_t number = quorum_is_lost ? (from.number / kEra + 1) * kEra : from.number + 1;
+  return {.number = number,
+          .kind = kind,
+          .snapshot = from.parked() || has_members(kind) ? from.snapshot : number,
+          .follows = from.number,
+          .opened = from.parked() && has_members(kind) ? number : from.opened,
+          .failures = from.failures};
+}
+
+bool store_judges(const Epoch& from, const Epoch& next) { return from.parked() || next.number % kEra == 0; }
+
+void check_link(const Epoch& from, const Epoch& next) {
+  invariant(next.follows == from.number && next.number > from.number, "a link goes forward from its epoch");
+  invariant(may_follow(from.kind, next.kind), "a closed run stays closed");
+  invariant(next.parked() ? next.members.empty()
+                          : next.members.size() >= next.quorum() && next.members.size() <= next.names(),
+            "an epoch has a quorum of members, or none");
+}
+
+}  // namespace tp

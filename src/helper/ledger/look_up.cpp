@@ -1,0 +1,243 @@
+#include "helper/ledger/look_up.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "helper/ledger/bequest.hpp"
+#include "helper/ledger/chain.hpp"
+#include "helper/ledger/placement.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kStrangerPatience = 300ms;
+constexpr Duration kOtherEtcdPatience = 2s;
+
+// The members that still have their incarnations, although this helper's etcd does not list those. On this
+// machine, silence shows one too: a process that has ended refuses the connection.
+Task<std::vector<Identity>> find_strangers(Node& node, RunId run, Epoch epoch) {
+  std::erase_if(epoch.members,
+                [&](const Identity& member) { return node.directory.helper(member.incarnation) != nullptr; });
+  const Inbox<Answer<LedgerState>> answers(node.loop);
+  const auto ask = [&](size_t i) {
+    const ReadLedger request{.to = {run, epoch.id, epoch.members[i].id}, .most_steps = 0};
+    node.ask(epoch.members[i].address, request, kStrangerPatience, answers, i);
+  };
+  for (size_t i = 0; i < epoch.members.size(); ++i) ask(i);
+  std::vector<Identity> strangers;
+  std::vector<Identity> paused;
+  std::set<size_t> asked_again;
+  for (size_t awaited = epoch.members.size(); awaited > 0; --awaited) {
+    const Answer<LedgerState> answer = co_await answers;
+    const Identity& member = epoch.members[answer.from];
+    if (answer.result && answer.result->standing == Standing::kIntact) strangers.push_back(member);
+    if (answer.result || !member.address.starts_with("127.")) continue;
+    const Code code = answer.result.error().code;
+    if (code == Code::kTimeout) paused.push_back(member);
+    // A link that has long been silent is closed at this end, which fails its calls too. A new one is not.
+    if (code == Code::kUnavailable && asked_again.insert(answer.from).second) {
+      ask(answer.from);
+      ++awaited;
+    }
+  }
+  if (strangers.empty() && paused.size() >= epoch.quorum()) strangers.push_back(paused.front());
+  co_return strangers;
+}
+
+Task<bool> has_other_etcd(Node& node, const Identity& stranger) {
+  const HasOtherEtcd question{node.loop.random()};
+  const KvTransaction mark{.puts = {{keys::mark(question.mark), ""}}};
+  const Result<KvOutcome> marked = co_await node.transact(mark);
+  if (!marked) co_return false;
+  const Inbox<Answer<bool>> answers(node.loop);
+  node.ask(stranger.address, question, kOtherEtcdPatience, answers);
+  const Answer<bool> other = co_await answers;
+  const KvTransaction removal{
+      {{keys::mark(question.mark), marked->revision}}, {}, {keys::mark(question.mark)}};
+  const Result<KvOutcome> removed = co_await node.transact(removal);
+  co_return other.result.value_or(false) && removed && removed->won;
+}
+
+void drop_copies(Members& members, const RunId& run, uint64_t up_to) {
+  for (const std::shared_ptr<Member>& member : members.of_run(run)) {
+    if (member->epoch().number <= up_to) members.handle(member, copy_event::Released{});
+  }
+}
+
+// A copy of a pool's file or folder is a second judge. Only etcd itself can tell that this helper's copy of
+// it is not merely late, or that the stranger's is another and has not merely been restored.
+Task<Result<>> check_for_strangers(Node& node, Members& members, RunId run, Epoch head) {
+  if (has_living_member(node.directory, head)) co_return Result<>();
+  const std::vector<Identity> strangers = co_await find_strangers(node, run, head);
+  if (strangers.empty()) co_return Result<>();
+  const Identity& stranger = strangers.front();
+  const bool is_foreign = co_await has_other_etcd(node, stranger);
+  if (!is_foreign)
+    co_return fail(Code::kUnavailable,
+                   "its member '{}' is paused, or has yet to notice that etcd has gone back", stranger.id);
+  // If a helper of its own id is at work on the ledger, this helper's folder is a copy.
+  if (std::ranges::count(strangers, node.self.id, &Identity::id) > 0) drop_copies(members, run, head.number);
+  co_return fail(
+      Code::kConflict,
+      "{} belongs to another pool that uses this store, with a helper at {}. It has this pool's key "
+      "and another etcd; make each pool with `tidepool init`, and not from a copy of a pool file or folder",
+      to_string(run), stranger.address);
+}
+
+// A pool has another name once its key has changed or its folder has moved, and keeps the epochs that it
+// knows.
+Task<Result<>> check_ours(Node& node, Members& members, RunId run, Epoch stored) {
+  const std::optional<Epoch> known = members.newest(run);
+  if (known && known->number >= stored.number)
+    co_return co_await check_for_strangers(node, members, run, *known);
+  if (!members.find(run, stored.id)) {
+    const Result<> is_ours = check_pool(run, stored, node.pool);
+    if (!is_ours) drop_copies(members, run, stored.number);
+    if (!is_ours) co_return is_ours;
+  }
+  co_return co_await check_for_strangers(node, members, run, std::move(stored));
+}
+
+Task<Result<>> disown(Node& node, RunId run, Error why) {
+  if (const RunRef hint = node.directory.hint(run)) {
+    const Result<> removed = co_await remove_hint(node, hint);
+    if (!removed) co_return removed;
+    spdlog::warn("{} leaves the pool: {}", to_string(run), why.message);
+  }
+  node.directory.forget(run);
+  co_return fail(std::move(why));
+}
+
+// True if the restarted members of a removed run have its votes, so that they can yet park it aside.
+Task<bool> has_its_votes(Node& node, RunRef run) {
+  const Epoch& epoch = run->ledger;
+  const Inbox<Answer<LedgerState>> answers(node.loop);
+  size_t awaited = 0;
+  for (const Identity& member : epoch.members) {
+    const HelperEntry* now = node.directory.helper(member.id);
+    if (now == nullptr || now->state == HelperState::kLost) continue;
+    const ReadLedger request{.to = {run->declaration.id, epoch.id, member.id}, .most_steps = 0};
+    node.ask(now->identity.address, request, kOtherEtcdPatience, answers);
+    ++awaited;
+  }
+  size_t holding = 0;
+  size_t lacking = epoch.members.size() - awaited;
+  for (; awaited > 0; --awaited) {
+    const Answer<LedgerState> answer = co_await answers;
+    if (answer.result) ++(answer.result->standing == Standing::kWiped ? lacking : holding);
+  }
+  co_return holding > 0 && lacking <= epoch.failures;
+}
+
+// Its folder may be put back, so a helper keeps its votes for as long as it stays.
+Task<Result<>> let_go(Node& node, Members& members, RunId run) {
+  for (const std::shared_ptr<Member>& member : members.of_run(run)) {
+    if (member->life().is_over() || (member->acceptor().has_votes() && !node.draining)) continue;
+    const CopyLife& life = member->life();
+    if (member->holds_votes() && life.stage == CopyStage::kSealed && !life.accepted) {
+      LedgerState state = member->state(UINT64_MAX);
+      LedgerPart copy{.run = run,
+                      .epoch = member->epoch(),
+                      .published = state.published,
+                      .votes = std::move(state.votes),
+                      .last = state.last};
+      copy.visits = member->roster.roster().visits();
+      const Result<> left = co_await node.in_store(Lane::kControl, bequeath, node.self.id, std::move(copy));
+      if (!left) co_return left;
+    } else if (member->acceptor().has_votes()) {
+      spdlog::warn("dropping the votes of {}, which has been removed from the store", to_string(run));
+    }
+    members.handle(member, copy_event::Released{});
+  }
+  Error why = removed_error(run);
+  co_return co_await disown(node, std::move(run), std::move(why));
+}
+
+Task<Result<>> take_epoch(Node& node, Members& members, RunId run, Epoch stored,
+                          std::optional<RunEntry> entry) {
+  const Result<> is_ours = co_await check_ours(node, members, run, stored);
+  if (!is_ours && is_ours.error().code == Code::kConflict)
+    co_return co_await disown(node, run, is_ours.error());
+  if (!is_ours) co_return is_ours;
+  const std::optional<Epoch> known = members.newest(run);
+  if (known && known->number < stored.number) node.count("epoch_read_from_store");
+  const Epoch head = known && known->number >= stored.number ? *known : stored;
+  if (entry) {
+    entry->ledger = head;
+    node.directory.learn(std::move(*entry));
+  }
+  members.learn(run, head);
+  co_return Result<>();
+}
+
+Task<Result<>> put_hint(Node& node, RunEntry hint) {
+  const std::string key = keys::run(hint.declaration.id);
+  const KvTransaction change{.unchanged = {{key, hint.modified}}, .puts = {{key, serialize(hint)}}};
+  const Result<KvOutcome> outcome = co_await node.transact(change);
+  co_return outcome.map([](const KvOutcome& /*won_or_superseded*/) {});
+}
+
+}  // namespace
+
+Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller) {
+  const KvTransaction absent{.unchanged = {{keys::mark(request.mark), 0}}};
+  const Result<KvOutcome> outcome = co_await node.transact(absent);
+  caller.reply(outcome.map([](const KvOutcome& found) { return found.won; }));
+}
+
+bool is_inherited(const Node& node, const Epoch& epoch) {
+  const auto is_here = [&](const Identity& member) {
+    return node.directory.helper(member.incarnation) != nullptr;
+  };
+  return !epoch.parked() && epoch.pool.id != node.pool.id &&
+         std::cmp_less(std::ranges::count_if(epoch.members, is_here), epoch.quorum());
+}
+
+Task<Result<>> look_up(Node& node, Members& members, RunId run) {
+  Result<StoredRun> stored = co_await node.in_store(Lane::kControl, read_run, run);
+  if (!stored) co_return fail(stored.error());
+  if (stored->is_removed()) {
+    if (stored->head.number > 0) members.learn(run, stored->head);
+    const RunRef known = node.directory.run(run);
+    if (known && has_living_member(node.directory, known->ledger)) co_return Result<>();
+    bool goes_on = false;
+    if (known) goes_on = co_await has_its_votes(node, known);
+    if (goes_on || node.directory.run(run) != known) co_return Result<>();
+    co_return co_await let_go(node, members, run);
+  }
+  if (!stored->info && !node.directory.run(run)) co_return fail(stored->info.error());
+  std::optional<RunEntry> entry;
+  if (stored->info) entry = entry_of(std::move(*stored->info), {});
+  co_return co_await take_epoch(node, members, run, std::move(stored->head), std::move(entry));
+}
+
+Task<Result<>> take_in(Node& node, Members& members, RunEntry stored) {
+  RunId run = stored.declaration.id;
+  Epoch head = stored.ledger;
+  return take_epoch(node, members, std::move(run), std::move(head), std::move(stored));
+}
+
+Task<Result<>> post_hint(Node& node, RunId run) {
+  const RunRef entry = node.directory.run(run);
+  const RunRef hint = node.directory.hint(run);
+  if (!entry || (hint && hint->ledger.number >= entry->ledger.number)) co_return Result<>();
+  RunEntry later = *entry;
+  later.is_to_close = hint && hint->is_to_close;
+  later.modified = hint ? hint->modified : 0;
+  co_return co_await put_hint(node, std::move(later));
+}
+
+Task<Result<>> ask_to_close(Node& node, RunRef hint) {
+  RunEntry marked = *hint;
+  marked.is_to_close = true;
+  return put_hint(node, std::move(marked));
+}
+
+Task<Result<>> remove_hint(Node& node, RunRef hint) {
+  const std::string key = keys::run(hint->declaration.id);
+  const KvTransaction removal{.unchanged = {{key, hint->modified}}, .deletes = {key}};
+  const Result<KvOutcome> outcome = co_await node.transact(removal);
+  if (outcome && outcome->won) node.count("run_left");
+  co_return outcome.map([](const KvOutcome& /*won_or_superseded*/) {});
+}
+
+}  // namespace tp

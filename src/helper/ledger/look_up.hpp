@@ -1,0 +1,34 @@
+// Brings what a helper knows of a run up to date from the store, and keeps out the runs of other pools.
+#pragma once
+
+#include "helper/ledger/members.hpp"
+
+namespace tp {
+
+// To a member that is at work although the asker's etcd does not list it.
+struct HasOtherEtcd {
+  static constexpr uint16_t kType = 102;
+  using Reply = bool;
+  uint64_t mark = 0;  // Names a key that the asker has just written.
+  MSGPACK_DEFINE(mark)
+};
+Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller);
+
+// True if the epoch was made under another name of the pool, and has no quorum here. This may be a copy of a
+// pool's folder, in whose original those members still vote. So nothing is asked of them.
+bool is_inherited(const Node& node, const Epoch& epoch);
+
+// On success the directory has the run, in an epoch that is no earlier than the store's. kConflict if another
+// pool has the run, and kClosed if it has been removed and its members have no votes to put aside. It then
+// leaves the directory.
+Task<Result<>> look_up(Node& node, Members& members, RunId run);
+// The same for a run that has just been read from the store.
+Task<Result<>> take_in(Node& node, Members& members, RunEntry stored);
+
+// Makes etcd's hint name the directory's epoch, notes in it that the run is to be closed, or removes it. Each
+// succeeds if the hint has changed meanwhile.
+Task<Result<>> post_hint(Node& node, RunId run);
+Task<Result<>> ask_to_close(Node& node, RunRef hint);
+Task<Result<>> remove_hint(Node& node, RunRef hint);
+
+}  // namespace tp

@@ -1,0 +1,31 @@
+// When a ledger should move, and to whom. No I/O.
+#pragma once
+
+#include "helper/node/directory.hpp"
+
+namespace tp {
+
+// An active helper for each name that the pool's setting asks for, in different failure domains, keeping the
+// present members where it can. As a last resort, drainers will do.
+std::vector<Identity> choose_members(const Directory& directory, const RunEntry& run,
+                                     const std::set<Incarnation>& unfit, bool last_resort = false);
+
+// True if enough helpers are active to take a ledger.
+bool has_a_quorum(const Directory& directory);
+
+// True if it keeps its lease, in the incarnation that was installed.
+bool is_living(const Directory& directory, const Identity& member);
+bool has_living_member(const Directory& directory, const Epoch& epoch);
+// True if a member is draining, has restarted or is lost.
+bool lacks_a_member(const Directory& directory, const RunEntry& run);
+
+// True if the pool has more helpers or domains to offer than the ledger's active members cover, or if it is
+// set to bear another number of failures and has a quorum for that.
+bool could_improve(const Directory& directory, const RunEntry& run);
+
+// True if `targets` bear more faults than those of the present members that are active and not `unfit`,
+// or if the pool's setting has changed.
+bool improves(const Directory& directory, const RunEntry& run, const std::vector<Identity>& targets,
+              const std::set<Incarnation>& unfit);
+
+}  // namespace tp

@@ -1,0 +1,80 @@
+#include "helper/ledger/roster.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kMostWriters = 2 * size_t{kMaxBlocksPerStep};
+constexpr size_t kMostHandedOver = 32'768;
+
+}  // namespace
+
+void Roster::count(const Visit& visit, int times) {
+  if (!visit.leaving) present_ += times;
+  if (!visit.seat || !visit.seat->is_done) return;
+  if ((done_[visit.seat->number] += times) == 0) done_.erase(visit.seat->number);
+}
+
+bool Roster::note(Visit visit) {
+  if (visit.remark) {
+    const bool is_later = remark_ < *visit.remark;
+    if (is_later) remark_ = std::move(*visit.remark);
+    return is_later;
+  }
+  if (writers_.size() >= kMostWriters && !writers_.contains(visit.writer)) return false;
+  const auto [entry, is_new] = writers_.try_emplace(visit.writer);
+  Visit& known = entry->second;
+  if (!is_new && visit.serial <= known.serial) return false;
+  if (!visit.seat) visit.seat = known.seat;  // A process may also open its own run by name.
+  const bool is_news = is_new || known.leaving != visit.leaving || known.seat != visit.seat;
+  if (!is_new) count(known, -1);
+  visits_ += visit.serial - known.serial;
+  visit.last.reset();
+  known = visit;
+  count(visit, 1);
+  if (visit.seat) {
+    seats_ = std::max(seats_, visit.seat->count);
+    claims_[visit.seat->number].insert(visit.seat->holder);
+  }
+  return is_news;
+}
+
+Roll Roster::roll(const std::vector<Visit>& visitors) const {
+  Roll roll{.present = present_,
+            .is_over = seats_ > 0 && done_.size() == seats_ && present_ == 0,
+            .visits = visits_,
+            .held = claims_.size() - done_.size()};
+  for (const Visit& visit : visitors) {
+    if (!visit.seat) continue;
+    const auto claims = claims_.find(visit.seat->number);
+    if (claims != claims_.end() && claims->second.size() > 1) roll.contested.insert(claims->first);
+  }
+  return roll;
+}
+
+std::vector<Visit> Roster::visits() const {
+  std::vector<Visit> visits;
+  if (!remark_.message.empty()) visits.push_back({.remark = remark_});
+  std::vector<const Visit*> others;
+  std::set<std::pair<uint32_t, uint64_t>> claims;
+  for (const auto& [writer, visit] : writers_) {
+    if (visits.size() == kMostHandedOver) break;
+    const bool tells_of_seat =
+        visit.seat && (claims.emplace(visit.seat->number, visit.seat->holder).second || visit.seat->is_done);
+    if (tells_of_seat || !visit.leaving) {
+      visits.push_back(visit);
+    } else {
+      others.push_back(&visit);
+    }
+  }
+  others.resize(std::min(others.size(), kMostHandedOver - visits.size()));
+  for (const Visit* visit : others) visits.push_back(*visit);
+  return visits;
+}
+
+std::vector<Visit> keep_while_idle(std::vector<Visit> visits) {
+  std::erase_if(visits, [](const Visit& visit) { return !visit.seat && !visit.remark; });
+  for (Visit& visit : visits) visit.leaving = true;
+  return visits;
+}
+
+}  // namespace tp

@@ -1,0 +1,40 @@
+// Which processes have a run open, who holds its seats, and the latest remark on a step. The order of the
+// visits makes no difference, so rosters are merged by noting each other's. No I/O.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "common/protocol/check.hpp"
+
+namespace tp {
+
+class Roster {
+ public:
+  // True if the visit must outlast a crash: it changes more than a serial number. It keeps no run's last
+  // step.
+  bool note(Visit visit);
+  // It covers the seats of these visitors.
+  [[nodiscard]] Roll roll(const std::vector<Visit>& visitors) const;
+  [[nodiscard]] const StepRemark& remark() const { return remark_; }
+  [[nodiscard]] size_t size() const { return writers_.size(); }
+  // For a handover. They are too few to hold it up, so a very large roster loses some: first those that have
+  // left and tell nothing of a seat.
+  [[nodiscard]] std::vector<Visit> visits() const;
+
+ private:
+  void count(const Visit& visit, int times);
+
+  std::map<uint64_t, Visit> writers_;
+  StepRemark remark_;
+  uint64_t present_ = 0;
+  uint64_t visits_ = 0;
+  uint32_t seats_ = 0;
+  std::map<uint32_t, std::set<uint64_t>> claims_;  // All who have asked for each seat.
+  std::map<uint32_t, int> done_;                   // How many visits say so of each seat.
+};
+
+// What an idle run keeps of its visits. Nobody has it open.
+std::vector<Visit> keep_while_idle(std::vector<Visit> visits);
+
+}  // namespace tp

@@ -1,0 +1,91 @@
+// What the pool keeps in etcd.
+//
+//   pool/helpers/ID            HelperEntry, from joining until drained
+//   pool/alive/INCARNATION     under the helper's lease
+//   pool/ledgers/NAME/RUN/UID  RunEntry, until the run has been parked for a while. Only a hint
+//   pool/barrier               written by a helper that must know that its watch has caught up
+//   pool/anchor                HelperEntry of the helper whose store counts as the pool's
+//   pool/failures              FailuresEntry, unless the pool has always been set to bear one
+//   pool/revoked/TOKEN         empty; the token with this id is revoked
+//   history                    changed by a helper that finds etcd emptied or restored
+//   marks/NUMBER               for a moment, to tell whether another helper has the same etcd
+#pragma once
+
+#include "common/env/kv.hpp"
+#include "common/env/wire_version.hpp"
+#include "common/format/layout.hpp"
+#include "common/protocol/failures.hpp"
+#include "helper/node/epoch.hpp"
+
+namespace tp {
+
+struct HelperEntry {
+  Identity identity;
+  HelperState state = HelperState::kActive;  // Never kSilent: that follows from the lease.
+  int64_t pid = 0;
+  std::string dir;
+  Revision modified = 0;            // Not stored: etcd's.
+  uint8_t wire_version = 1;         // Version 0.1.0 stored none.
+  std::vector<Address> unused;      // It stored former addresses in this place.
+  Incarnation anchor{};             // The helper whose store this one has shown itself to have.
+  std::vector<Incarnation> former;  // Its last few.
+  MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version, anchor, former)
+};
+
+struct FailuresEntry {
+  FailureSetting setting;
+  Revision modified = 0;  // Not stored: etcd's.
+  MSGPACK_DEFINE(setting)
+};
+
+// A run, in an epoch that is decided.
+struct RunEntry {
+  Declaration declaration;  // Abridged.
+  std::string owner;
+  Epoch ledger;
+  uint64_t sequence = 0;  // Its RunInfo's.
+  bool is_to_close =
+      false;  // In a hint: `close` has found the ledger stuck, and leaves that to its next driver.
+  Revision modified = 0;  // Not stored: etcd's, in a hint.
+  [[nodiscard]] bool closed() const { return ledger.closed(); }
+  MSGPACK_DEFINE(declaration, owner, ledger, sequence, is_to_close)
+};
+
+inline RunEntry entry_of(RunInfo info, Epoch epoch) {
+  return {std::move(info.declaration).abridged(), std::move(info.owner), std::move(epoch), info.sequence};
+}
+
+namespace keys {
+
+constexpr std::string_view kWatched = "pool/";
+constexpr std::string_view kHelpers = "pool/helpers/";
+constexpr std::string_view kAlive = "pool/alive/";
+constexpr std::string_view kRuns = "pool/ledgers/";
+constexpr std::string_view kBarrier = "pool/barrier";
+constexpr std::string_view kAnchor = "pool/anchor";
+constexpr std::string_view kFailures = "pool/failures";
+constexpr std::string_view kRevoked = "pool/revoked/";
+
+inline std::string helper(const HelperId& id) { return std::string(kHelpers) + id; }
+inline std::string alive(Incarnation incarnation) {
+  return fmt::format("{}{:016x}", kAlive, static_cast<uint64_t>(incarnation));
+}
+inline std::string mark(uint64_t number) { return fmt::format("marks/{:016x}", number); }
+inline std::string run(const RunId& id) {
+  return fmt::format("{}{}/{:016x}", kRuns, layout::run_folder(id), static_cast<uint64_t>(id.uid));
+}
+
+}  // namespace keys
+
+// Writes an entry only if etcd still holds the one that it was made from.
+inline KvTransaction replace(const HelperEntry& entry) {
+  const std::string key = keys::helper(entry.identity.id);
+  return {.unchanged = {{key, entry.modified}}, .puts = {{key, serialize(entry)}}};
+}
+
+inline KvTransaction replace(const FailuresEntry& entry) {
+  const std::string key(keys::kFailures);
+  return {.unchanged = {{key, entry.modified}}, .puts = {{key, serialize(entry)}}};
+}
+
+}  // namespace tp

@@ -1,0 +1,46 @@
+// A run is a chain of epochs. Each names the only judge of its successor: its members, or the store if it has
+// none. A link never changes once it is decided, so any copy of one is at worst stale.
+#pragma once
+
+#include "common/format/ledger_snapshot.hpp"
+#include "common/protocol/admin.hpp"
+#include "common/protocol/failures.hpp"
+#include "common/protocol/names.hpp"
+
+namespace tp {
+
+struct Identity {
+  HelperId id;
+  Incarnation incarnation{};
+  Address address;
+  std::string domain;
+  MSGPACK_DEFINE(id, incarnation, address, domain)
+};
+
+// Stored as FileKind::kEpoch. Its first three fields are those of EpochLink. Epoch 0 is parked and empty.
+struct Epoch {
+  uint64_t number = 0;
+  EpochKind kind = EpochKind::kParked;
+  uint64_t snapshot = 0;  // The number of the last one, or 0. Without members, that is the ledger.
+  uint64_t follows = 0;   // The number of its predecessor.
+  uint64_t opened = 0;    // Of the epoch in which the ledger last came out of the store.
+  ConfigId id{};
+  // A name that has no member is vacant. It counts in every quorum as one that never answers.
+  std::vector<Identity> members;
+  uint32_t failures = 1;     // The pool's setting when it was proposed.
+  PoolName pool;             // That proposed it.
+  bool has_backlog = false;  // Parked by a stop before a long row of steps with no field due.
+  uint64_t folder = 0;       // layout::folder_hash() of the name under which its members know the run.
+  MSGPACK_DEFINE(number, kind, snapshot, follows, opened, id, members, failures, pool, has_backlog, folder)
+
+  [[nodiscard]] size_t names() const { return domains_to_bear(failures); }
+  [[nodiscard]] size_t quorum() const { return quorum_to_bear(failures); }
+  [[nodiscard]] bool parked() const { return !has_members(kind); }
+  [[nodiscard]] bool closed() const { return kind == EpochKind::kClosing || kind == EpochKind::kClosed; }
+  [[nodiscard]] std::optional<int64_t> position_of(const HelperId& helper) const {
+    const auto found = std::ranges::find(members, helper, &Identity::id);
+    return found == members.end() ? std::nullopt : std::optional(found - members.begin());
+  }
+};
+
+}  // namespace tp

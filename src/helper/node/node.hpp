@@ -1,0 +1,115 @@
+// What all the parts of a helper share.
+#pragma once
+
+#include "common/async/peers.hpp"
+#include "common/async/task.hpp"
+#include "common/format/ledger_snapshot.hpp"
+#include "common/store/store.hpp"
+#include "common/usage/account.hpp"
+#include "helper/node/digest_memory.hpp"
+#include "helper/node/directory.hpp"
+#include "helper/node/removed_runs.hpp"
+#include "helper/node/traffic.hpp"
+
+namespace tp {
+
+// An answer to one of several calls that share an inbox.
+template <class T>
+struct Answer {
+  size_t from = 0;
+  Result<T> result;
+};
+
+class Node {
+ public:
+  Node(Identity identity, Loop& loop, Network& network, Kv& kv, Workers& workers, Store& store)
+      : self(std::move(identity)),
+        loop(loop),
+        rpc(loop, network),
+        peers(rpc),
+        kv_(kv),
+        workers_(workers),
+        store_(store) {}
+
+  // Runs `work(store, args...)` on a worker thread, with copies of the arguments.
+  template <class Work, class... Args>
+  auto in_store(Lane lane, Work work, Args... args) {
+    const Inbox<std::invoke_result_t<Work, Store&, const Args&...>> result(loop);
+    in_store(result, lane, std::move(work), std::move(args)...);
+    return result;
+  }
+  template <class T, class Work, class... Args>
+  void in_store(const Inbox<T>& results, Lane lane, Work work, Args... args) {
+    offload(
+        workers_, lane,
+        [&store = store_, work = std::move(work), ... args = std::move(args)] {
+          return std::invoke(work, store, args...);
+        },
+        results);
+  }
+
+  Inbox<Result<KvOutcome>> transact(KvTransaction transaction) {
+    const Inbox<Result<KvOutcome>> outcome(loop);
+    const bool watched = std::ranges::any_of(
+        transaction.puts, [](const auto& put) { return put.first.starts_with(keys::kWatched); });
+    kv_.transact(std::move(transaction), [this, watched, outcome](Result<KvOutcome> result) {
+      if (watched && result && result->won && on_written) on_written(result->revision);
+      outcome.push(std::move(result));
+    });
+    return outcome;
+  }
+
+  // Calls a helper on its control link, and tags the answer with `from`.
+  template <class Request>
+  void ask(const Address& address, const Request& request, Duration patience,
+           const Inbox<Answer<typename Request::Reply>>& answers, size_t from = 0) {
+    const LinkId link = peers.link(address);
+    rpc.call(link, request, {.patience = patience},
+             [this, link, patience, answers, from](Result<typename Request::Reply> result) {
+               if (!result && result.error().code == Code::kTimeout) peers.reset_if_dead(link, patience);
+               answers.push({from, std::move(result)});
+             });
+  }
+
+  // Gives each message of one type to a method of one of the helper's parts.
+  template <class Part, class Message, class... Rest>
+  void serve(Part* part, void (Part::*method)(const Message&, const Caller&, Rest...),
+             Access access = Access::kPoolKey) {
+    rpc.serve<Message>(access, std::bind_front(method, part));
+  }
+
+  // Counts an event, for metrics and for tests that a rare path was reached. `event` is a literal.
+  void count(std::string_view event, uint64_t amount = 1) { counters[event] += amount; }
+
+  // Empty for the pool's key, and if the run is not known here.
+  [[nodiscard]] std::string owner_of(const RunId& id) const {
+    const RunRef run = directory.run(id);
+    return run ? run->owner : "";
+  }
+  void note_user(const std::string& user) {
+    if (allowances.note_active(user, loop.now())) report_due.ring();
+  }
+
+  const Identity self;
+  PoolName pool;
+  Loop& loop;
+  Rpc rpc;
+  Peers peers;
+  Directory directory;
+  bool draining = false;
+  std::map<std::string_view, uint64_t> counters;
+  TrafficLog traffic;
+  std::map<RunId, StepIndex> gaps;  // The step for which each run last had packs of later ones held here.
+  Allowances allowances;
+  Bell report_due{loop};  // On users, to the pool's accountant.
+  RemovedRuns removed;
+  DigestMemory published;
+  std::function<void(Revision)> on_written;  // Hears of each of this helper's writes to a watched key.
+
+ private:
+  Kv& kv_;
+  Workers& workers_;
+  Store& store_;
+};
+
+}  // namespace tp

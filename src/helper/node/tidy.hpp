@@ -1,0 +1,20 @@
+// Clears a published step's folder of refused and duplicate packs. These calls block.
+#pragma once
+
+#include "common/protocol/names.hpp"
+#include "common/store/store.hpp"
+
+namespace tp {
+
+// False if the step is not published. Otherwise its manifest is durable, and the files that it does not name
+// are gone, unless the step is damaged.
+Result<bool> tidy_if_published(Store& store, const StepName& step);
+
+// For a writer of a step that will never be published. It empties the step's folder if the whole run is
+// deleted.
+Result<> tidy_if_deleted(Store& store, const StepName& step);
+
+// `kept` must be the files of the step's durable manifest.
+Result<> remove_all_but(Store& store, const StepName& step, const std::vector<std::string>& kept);
+
+}  // namespace tp

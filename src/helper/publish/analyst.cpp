@@ -1,0 +1,192 @@
+#include "helper/publish/analyst.hpp"
+
+#include <deque>
+
+#include "helper/publish/shares.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kMostHelpers = 64;
+// A merge holds up to 96 MiB for features, or 32 MiB for a plug-in.
+constexpr size_t kMergesAtOnce = 2;
+constexpr size_t kMergesOfARun = 1;
+constexpr size_t kThreadsAtOnce = 3;  // Of a lane's four.
+constexpr size_t kThreadsOfARun = 2;
+constexpr size_t kFieldsAtOnce = 8;
+constexpr size_t kFirstPluginShares = 3;  // Until one has shown that the plug-in does not hang.
+constexpr Duration kLeastLateShare = 1s;
+
+Lane lane_for(const FieldSpec& pass) { return pass.plugins.empty() ? Lane::kAnalysis : Lane::kPlugin; }
+
+std::deque<Address> some_helpers(Node& node) {
+  const std::vector<ViewEntry>& pool = node.directory.view().helpers;
+  if (pool.empty()) return {node.self.address};
+  std::deque<Address> helpers(std::min(pool.size(), kMostHelpers));
+  size_t next = node.loop.random() % pool.size();
+  for (Address& helper : helpers) helper = pool[next++ % pool.size()].address;
+  return helpers;
+}
+
+// False once further shares cannot change the result.
+bool merge_partial(Store& /*store*/, const std::shared_ptr<AnalysisMerger>& merger,
+                   const std::string& partial) {
+  merger->add(partial);
+  return !merger->all_failed();
+}
+
+FieldAnalysis finish_merge(Store& /*store*/, const std::shared_ptr<AnalysisMerger>& merger) {
+  return merger->finish();
+}
+
+}  // namespace
+
+Analyst::Analyst(Node& node, AnalysisOptions options) : node_(node), options_(std::move(options)) {
+  node_.rpc.serve<MapShare>(Access::kPoolKey, [this](MapShare request, const Caller& caller) {
+    scope_.spawn(answer(std::move(request), caller));
+  });
+  node_.rpc.serve<CancelShare>(Access::kPoolKey, [this](CancelShare request, const Caller& /*caller*/) {
+    if (const auto found = mapping_.find(request.number); found != mapping_.end())
+      found->second->cancelled = true;
+  });
+}
+
+std::shared_ptr<Analyst::Queues> Analyst::queues_for(const FieldSpec& pass, const std::optional<RunId>& run) {
+  std::erase_if(queues_, [](const auto& item) { return item.second.expired(); });
+  std::weak_ptr<Queues>& known = queues_[{pass.plugins, run}];
+  if (!known.expired()) return known.lock();
+  auto queues = std::make_shared<Queues>(Turns(node_.loop, run ? kMergesOfARun : kMergesAtOnce),
+                                         Turns(node_.loop, run ? kThreadsOfARun : kThreadsAtOnce));
+  known = queues;
+  return queues;
+}
+
+Task<std::shared_ptr<void>> Analyst::take_turn(Turns Queues::*kind, const FieldSpec& pass, const RunId& run) {
+  const auto turns = std::make_shared<std::vector<std::pair<std::shared_ptr<Queues>, Turns::Turn>>>();
+  turns->emplace_back().first = queues_for(pass, run);
+  turns->emplace_back().first = queues_for(pass, std::nullopt);
+  for (auto& turn : *turns) {
+    Turns& queue = (*turn.first).*kind;
+    turn.second = co_await queue.take();
+  }
+  co_return turns;
+}
+
+Task<> Analyst::answer(MapShare request, Caller caller) {
+  const bool is_plugin = !request.share.field.plugins.empty();
+  const auto progress = mapping_[request.number] = std::make_shared<MapProgress>();
+  const Inbox<Result<std::string>> mapped(node_.loop);
+  if (!is_plugin) progress->core = core_;
+  scope_.spawn(map_in_turn(request.run, std::move(request.share), progress, mapped));
+  std::optional<Result<std::string>> partial;
+  while (!partial && !progress->cancelled) {
+    partial = co_await mapped.within(kMappingPatience / 5);
+    if (!partial) caller.report_progress(is_plugin && progress->is_analysing ? 1 : 0);
+  }
+  mapping_.erase(request.number);
+  node_.count("analysis_shares_mapped");
+  caller.reply(partial.value_or(fail(Code::kUnavailable, "nobody waits for the share")));
+}
+
+Task<> Analyst::map_in_turn(RunId run, AnalysisShare share, std::shared_ptr<MapProgress> progress,
+                            Inbox<Result<std::string>> done) {
+  const std::shared_ptr<void> thread = co_await take_turn(&Queues::threads, share.field, run);
+  const Lane lane = lane_for(share.field);
+  Result<std::string> partial =
+      co_await node_.in_store(lane, map_share, std::move(share), options_, progress);
+  done.push(std::move(partial));
+}
+
+struct Analyst::FieldWork {
+  bool is_last_try = false;
+  size_t next = 0;  // Of the manifest's fields.
+  std::map<size_t, FieldAnalysis> results;
+};
+
+Task<> Analyst::analyse_fields(const Declaration& declaration, const Manifest& manifest, FieldWork& work,
+                               Inbox<Result<>> done) {
+  while (work.next < manifest.fields.size()) {
+    const size_t position = work.next++;
+    const FieldResult& field = manifest.fields[position];
+    if (!wants_analysis(declaration.fields[field.field])) continue;
+    Result<FieldAnalysis> analysis = co_await analyse_field(declaration, manifest, field, work.is_last_try);
+    if (!analysis) co_return done.push(fail(analysis.error()));
+    work.results.emplace(position, std::move(*analysis));
+  }
+  done.push({});
+}
+
+Task<Result<>> Analyst::analyse(const Declaration& declaration, Manifest& manifest, bool is_last_try) {
+  FieldWork work{is_last_try};
+  const Inbox<Result<>> done(node_.loop);
+  Scope team;
+  for (size_t i = 0; i < kFieldsAtOnce; ++i) team.spawn(analyse_fields(declaration, manifest, work, done));
+  for (size_t awaited = kFieldsAtOnce; awaited > 0; --awaited) {
+    Result<> analysed = co_await done;
+    if (!analysed) co_return analysed;
+  }
+  Buffers attachments;
+  for (auto& [position, analysis] : work.results) {
+    FieldResult& field = manifest.fields[position];
+    field.analysis_json = std::move(analysis.json);
+    for (const auto& [name, bytes] : analysis.attachments) {
+      field.attachments.push_back({name, static_cast<uint32_t>(manifest.files.size()),
+                                   total_size(attachments), bytes.size(), checksum(bytes.span())});
+      attachments.push_back(bytes);
+    }
+  }
+  if (attachments.empty()) co_return Result<>();
+  manifest.files.push_back(
+      fmt::format("{:016x}-{}.attachments", static_cast<uint64_t>(node_.self.incarnation), ++last_file_));
+  const std::string key = layout::step_file(declaration.id, manifest.step, manifest.files.back());
+  co_return co_await node_.in_store(Lane::kPublish, &Store::put, key, attachments);
+}
+
+Task<Result<FieldAnalysis>> Analyst::analyse_field(const Declaration& declaration, const Manifest& manifest,
+                                                   const FieldResult& field, bool is_last_try) {
+  FieldAnalysis whole;
+  for (const FieldSpec& pass : passes_over(declaration.fields[field.field])) {
+    Result<FieldAnalysis> part = co_await run_pass(declaration, manifest, field, pass, is_last_try);
+    if (!part) co_return part;
+    if (part->interruption && !is_last_try) co_return fail(*part->interruption);
+    whole.add(std::move(*part));
+  }
+  co_return whole;
+}
+
+Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, const Manifest& manifest,
+                                              const FieldResult& field, const FieldSpec& pass,
+                                              bool is_last_try) {
+  std::shared_ptr<void> turn;  // The merge of a small field holds next to nothing.
+  if (!pass.plugins.empty() || !is_one_share(pass, field))
+    turn = co_await take_turn(&Queues::merges, pass, declaration.id);
+  std::vector<AnalysisShare> shares = share_out(declaration, manifest, field);
+  for (AnalysisShare& share : shares) std::tie(share.field, share.is_last_try) = std::tie(pass, is_last_try);
+  std::deque<Mapping> under_way;
+  auto next = shares.begin();
+  std::deque<Address> idle = some_helpers(node_);
+  const auto hand_out = [&](size_t most) {
+    for (; !idle.empty() && next != shares.end() && under_way.size() < most; idle.pop_front())
+      under_way.emplace_back(node_, declaration.id, *next++, idle.front());
+  };
+  hand_out(pass.plugins.empty() ? kMostHelpers : kFirstPluginShares);
+  // Shares are merged in their order, so that what the merge holds does not depend on who is faster.
+  const auto merger = std::make_shared<AnalysisMerger>(pass, field.stats, options_);
+  for (Duration longest{0}; !under_way.empty();) {
+    Result<Mapping::Mapped> mapped =
+        co_await under_way.front().result(std::max(kLeastLateShare, 2 * longest));
+    if (!mapped) co_return fail(mapped.error());
+    under_way.pop_front();
+    longest = std::max(longest, mapped->took);
+    const bool going_on =
+        co_await node_.in_store(Lane::kAnalysis, merge_partial, merger, std::move(mapped->partial));
+    if (!going_on) break;
+    idle.push_back(mapped->helper);
+    hand_out(kMostHelpers);
+  }
+  under_way.clear();
+  const std::shared_ptr<void> thread = co_await take_turn(&Queues::threads, pass, declaration.id);
+  co_return co_await node_.in_store(lane_for(pass), finish_merge, merger);
+}
+
+}  // namespace tp

@@ -1,0 +1,50 @@
+// Spreads the whole-step analyses over the pool, and does this helper's share of other assemblers'.
+#pragma once
+
+#include "common/async/turns.hpp"
+#include "helper/publish/mapping.hpp"
+
+namespace tp {
+
+class Analyst {
+ public:
+  Analyst(Node& node, AnalysisOptions options);
+
+  // Runs the analyses that the fields declare, stores their attachments and adds both to the manifest.
+  // One that is interrupted fails the call, unless this is the last try.
+  Task<Result<>> analyse(const Declaration& declaration, Manifest& manifest, bool is_last_try);
+
+ private:
+  // Each plug-in has its own turns, and so have the built-in analyses. One that hangs holds up only its
+  // users. A run gets only a part of those turns, so one whose reads are slow holds up no other.
+  struct Queues {
+    Turns merges;
+    Turns threads;
+  };
+  using QueueName = std::pair<std::vector<std::string>, std::optional<RunId>>;
+  struct FieldWork;
+
+  // Those of one run, or those that all runs share.
+  [[nodiscard]] std::shared_ptr<Queues> queues_for(const FieldSpec& pass, const std::optional<RunId>& run);
+  // Both turns, for as long as the result is kept.
+  Task<std::shared_ptr<void>> take_turn(Turns Queues::*kind, const FieldSpec& pass, const RunId& run);
+  Task<> analyse_fields(const Declaration& declaration, const Manifest& manifest, FieldWork& work,
+                        Inbox<Result<>> done);
+  Task<Result<FieldAnalysis>> analyse_field(const Declaration& declaration, const Manifest& manifest,
+                                            const FieldResult& field, bool is_last_try);
+  Task<Result<FieldAnalysis>> run_pass(const Declaration& declaration, const Manifest& manifest,
+                                       const FieldResult& field, const FieldSpec& pass, bool is_last_try);
+  Task<> answer(MapShare request, Caller caller);
+  Task<> map_in_turn(RunId run, AnalysisShare share, std::shared_ptr<MapProgress> progress,
+                     Inbox<Result<std::string>> done);
+
+  Node& node_;
+  AnalysisOptions options_;
+  std::map<QueueName, std::weak_ptr<Queues>> queues_;
+  std::shared_ptr<std::mutex> core_ = std::make_shared<std::mutex>();
+  std::map<uint64_t, std::shared_ptr<MapProgress>> mapping_;  // For assemblers, by MapShare::number.
+  uint64_t last_file_ = 0;
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,207 @@
+#include "helper/publish/assembler.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "common/store/upkeep_files.hpp"
+#include "helper/ledger/chain.hpp"
+#include "helper/ledger/roster_survey.hpp"
+#include "helper/node/tidy.hpp"
+#include "helper/publish/collector.hpp"
+#include "helper/publish/holder_census.hpp"
+#include "helper/publish/whole_steps.hpp"
+
+namespace tp {
+namespace {
+
+// The memory of steps that are prepared ahead. The least bounds their number, and so their requests.
+constexpr uint64_t kMostBytesAhead = uint64_t{48} << 20;
+constexpr uint64_t kLeastBytesOfAStep = uint64_t{1} << 20;
+constexpr uint64_t kAssemblyBytesOfABlock = 2560;  // For each component, which has statistics of its own.
+constexpr uint64_t kAssemblyBytesOfAWriter = uint64_t{256} << 10;  // With two thousand arrays.
+constexpr uint32_t kMostAnalysisTries = 4;
+constexpr Duration kSlow = 1s;
+constexpr size_t kMostAtFault = 4096;  // The list goes into every poll of the ledger, and into etcd.
+
+// Too long for the event loop in a wide step, as is freeing its input. So the worker takes that over.
+StepDraft draft_manifest(Store& /*store*/, const RunRef& run, StepIndex step,
+                         const std::shared_ptr<Collection>& collection) {
+  const auto records = std::move(collection->records);
+  return draft_blocks(run->declaration, step, records);
+}
+
+Task<Result<StepDraft>> draft_of(Node& node, RunRef run, StepIndex step, Collection collection) {
+  if (run->declaration.writers > 0)
+    co_return co_await read_whole_step(node, run, step, std::move(collection.records));
+  co_return co_await node.in_store(Lane::kPublish, draft_manifest, run, step,
+                                   std::make_shared<Collection>(std::move(collection)));
+}
+
+StepProblem problem_of(std::string message, std::vector<Slot> at_fault, bool permanent = false) {
+  at_fault.resize(std::min(at_fault.size(), kMostAtFault));
+  return {std::move(message), std::move(at_fault), permanent};
+}
+
+Publication without_records(const Declaration& declaration, StepIndex step, Collection collection) {
+  std::ranges::sort(collection.unheard);  // A message that changes is logged again.
+  const std::string blocks = fmt::format(
+      "{}{}", describe_block(declaration, step, collection.missing.front()),
+      collection.missing.size() > 1 ? fmt::format(" and {} more", collection.missing.size() - 1) : "");
+  if (collection.unheard.empty()) {
+    return {Publication::Kind::kLostBlocks,
+            problem_of(fmt::format("lost: no copy is left of {}; sending again repairs this", blocks),
+                       std::move(collection.missing))};
+  }
+  if (collection.unheard.front().starts_with(kUnlistedPrefix)) {
+    return {
+        Publication::Kind::kWaiting,
+        problem_of(fmt::format("waiting for {}: its holders have not been started since etcd was restored. "
+                               "Start every helper that has a folder, or else send again, or forget {}",
+                               blocks, fmt::join(collection.unheard, ", ")),
+                   std::move(collection.missing))};
+  }
+  return {
+      Publication::Kind::kWaiting,
+      problem_of(fmt::format("waiting for {}: no copy is in the store, and these helpers cannot flush: {}",
+                             blocks, fmt::join(collection.unheard, ", ")),
+                 std::move(collection.missing))};
+}
+
+}  // namespace
+
+Assembler::Assembler(Node& node, Analyst& analyst, size_t least_early_flush)
+    : node_(node), analyst_(analyst), flusher_(node, least_early_flush), writer_(node) {
+  serve_holder_census(node_);
+}
+
+std::shared_ptr<void> Assembler::room_ahead(const Declaration& declaration, size_t blocks) {
+  uint64_t components = 1;
+  for (const FieldSpec& field : declaration.fields)
+    components = std::max<uint64_t>(components, components_of(field.dtype));
+  const uint64_t bytes = std::max(
+      kLeastBytesOfAStep,
+      blocks * (declaration.writers > 0 ? kAssemblyBytesOfAWriter : components * kAssemblyBytesOfABlock));
+  if (*bytes_ahead_ + bytes > kMostBytesAhead) return nullptr;
+  *bytes_ahead_ += bytes;
+  return {bytes_ahead_.get(), [used = bytes_ahead_, bytes](void* /*room*/) { *used -= bytes; }};
+}
+
+Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::vector<Vote> votes,
+                                             ProcessionRef procession, StageTimes& times) {
+  const RunId id = run->declaration.id;
+  Result<Publication> outcome = co_await attempt(run, step, std::move(votes), procession, times);
+  const StepIndex oldest =
+      outcome && outcome->visible() ? step + 1 : procession->next_at(Procession::Gate::kVisible);
+  std::erase_if(failed_analyses_, [&](const auto& item) {
+    const StepName& failed = item.first;
+    return failed.run == id ? failed.step < oldest : !node_.directory.run(failed.run);
+  });
+  co_return outcome;
+}
+
+Task<Result<Publication>> Assembler::attempt(RunRef run, StepIndex step, std::vector<Vote> votes,
+                                             ProcessionRef procession, StageTimes& times) {
+  const StepName name{run->declaration.id, step};
+  Result<bool> published = co_await node_.in_store(Lane::kPublish, find_published, name);
+  if (!published) co_return fail(published.error());
+  if (!*published) {
+    Result<Publication> publication = co_await assemble(run, name, std::move(votes), procession, times);
+    if (publication && publication->kind == Publication::Kind::kByThisHelper) {
+      node_.count("steps_published");
+      co_return publication;
+    }
+    // Whatever stopped this assembler may have been a rival's work.
+    published = co_await node_.in_store(Lane::kPublish, tidy_if_published, name);
+    if (!published.value_or(false)) {
+      if (publication && publication->visible())
+        co_return fail(Code::kUnavailable, "cannot read the manifest back");
+      co_return publication;
+    }
+  }
+  node_.count("step_published_by_another");
+  co_return Publication{Publication::Kind::kByAnother};
+}
+
+// The pauses between attempts let an interruption pass. If they did not help the run's last step, as when no
+// helper has its plug-in, this one has all its attempts at once.
+Task<Result<>> Assembler::analyse(StepName step, const Declaration& declaration, Manifest& manifest) {
+  for (;;) {
+    const bool is_last_try = failed_analyses_[step] + 1 >= kMostAnalysisTries;
+    Result<> analysed = co_await analyst_.analyse(declaration, manifest, is_last_try);
+    if (analysed) {
+      std::erase_if(interrupted_,
+                    [&](const RunId& run) { return run == step.run || !node_.directory.run(run); });
+      if (is_last_try) interrupted_.insert(step.run);
+      co_return analysed;
+    }
+    ++failed_analyses_[step];
+    if (is_last_try || !interrupted_.contains(step.run)) co_return analysed;
+  }
+}
+
+Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::vector<Vote> votes,
+                                              ProcessionRef procession, StageTimes& times) {
+  const Declaration& declaration = run->declaration;
+  Collector collector(node_, flusher_, declaration, step.step, votes);
+  // The store may be full, and second copies of later steps would take the room that the oldest needs.
+  collector.before_others = [&] { return procession->reach(Procession::Gate::kVisible, step.step); };
+  Result<Collection> collection = co_await collector.collect();
+  if (!procession->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
+  if (!collection) co_return fail(collection.error());
+  if (!collection->missing.empty()) {
+    node_.count(collection->unheard.empty() ? "blocks_found_lost" : "step_waits_for_holder");
+    co_return without_records(declaration, step.step, std::move(*collection));
+  }
+  times.transfer(collection->waited, StageTimes::kIndexes, StageTimes::kPacks);
+  node_.count("blocks_flushed_at_publication", collection->asked_for);
+  const size_t asked_for = collection->asked_for;
+  Result<StepDraft> draft = co_await draft_of(node_, run, step.step, std::move(*collection));
+  if (!draft) co_return fail(draft.error());
+  auto& [manifest, remark, fault, index] = *draft;
+  if (fault) {
+    node_.count("step_badly_tiled");
+    co_return Publication{Publication::Kind::kBadTiling,
+                          problem_of(std::move(fault->message), std::move(fault->slots), true)};
+  }
+  times.mark(StageTimes::kIndexes);
+  // The run must not tell of a step that is never published, and attributes build on those of earlier steps.
+  if (!remark.empty() || !index.attributes.empty()) {
+    co_await procession->reach(Procession::Gate::kVisible, step.step);
+    times.mark(StageTimes::kQueue);
+  }
+  if (!procession->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
+  if (!remark.empty()) {
+    const StepRemark dispute{step.step, remark};
+    const Result<> recorded = co_await record_remark(node_, run, dispute);
+    if (!recorded) co_return fail(recorded.error());
+  }
+  const Declaration& described = manifest.whole ? index.described : declaration;
+  const Result<> analysed = co_await analyse(step, described, manifest);
+  if (!analysed) co_return fail(analysed.error());
+  times.mark(StageTimes::kAnalyses);
+  if (manifest.whole) {
+    const Result<> indexed = co_await write_whole_step(node_, step, *draft);
+    if (!indexed) co_return fail(indexed.error());
+  }
+  const bool has_windows = manifest.whole && asks_for_windows(manifest.whole->forms);
+  if (has_windows) {
+    const Result<> noted = co_await node_.in_store(Lane::kPublish, enlist_for_upkeep, step.run);
+    if (!noted) co_return fail(noted.error());
+  }
+  using Outcome = ManifestWriter::Outcome;
+  const Result<Outcome> written = co_await writer_.write(step, std::move(manifest), procession, times);
+  if (!written) co_return fail(written.error());
+  if (*written == Outcome::kDroppedOut) co_return Publication{Publication::Kind::kDroppedOut};
+  if (on_upkeep_due && (has_windows || asks_for_upkeep(declaration))) on_upkeep_due(step.run);
+  if (times.total() - times.of(StageTimes::kQueue) > kSlow) {
+    spdlog::info("{} of {} was slow to publish, with {} of {} blocks to flush: {}",
+                 declaration.step_name(step.step), to_string(step.run), asked_for, votes.size(),
+                 times.describe());
+  }
+  if (!remark.empty())
+    spdlog::warn("in {} of {}, {}", declaration.step_name(step.step), to_string(step.run), remark);
+  co_return Publication{*written == Outcome::kCreated ? Publication::Kind::kByThisHelper
+                                                      : Publication::Kind::kByAnother};
+}
+
+}  // namespace tp

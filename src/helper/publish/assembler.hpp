@@ -1,0 +1,59 @@
+// Publishes one complete step. Assemblers may race: the exclusive create of the manifest picks one.
+#pragma once
+
+#include "helper/ledger/messages.hpp"
+#include "helper/publish/analyst.hpp"
+#include "helper/publish/flusher.hpp"
+#include "helper/publish/manifest_writer.hpp"
+
+namespace tp {
+
+struct Publication {
+  enum class Kind : uint8_t {
+    kByThisHelper,
+    kByAnother,
+    kDroppedOut,  // Of its procession.
+    kWaiting,     // For records that only silent helpers can have.
+    kLostBlocks,  // Until they are sent again.
+    kBadTiling,   // For good.
+  };
+  Kind kind = Kind::kWaiting;
+  StepProblem problem;
+  // If so, its manifest is durable and its folder is tidy.
+  [[nodiscard]] bool visible() const { return kind <= Kind::kByAnother; }
+};
+
+class Assembler {
+ public:
+  Assembler(Node& node, Analyst& analyst, size_t least_early_flush);
+
+  // `votes` must be decided, in slot order, and the step's full declared set. kClosed if the run has been
+  // removed from the store.
+  Task<Result<Publication>> publish(RunRef run, StepIndex step, std::vector<Vote> votes,
+                                    ProcessionRef procession, StageTimes& times);
+  // Room to prepare a step before it is its run's oldest, for as long as the result is kept. Null if all runs
+  // together have used that up.
+  [[nodiscard]] std::shared_ptr<void> room_ahead(const Declaration& declaration, size_t blocks);
+  Flusher& flusher() { return flusher_; }
+  [[nodiscard]] bool is_writing() const { return writer_.is_writing(); }
+
+  // Hears of each step that it publishes, if that or its run asks for windows or expiry.
+  std::function<void(const RunId&)> on_upkeep_due;
+
+ private:
+  Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes,
+                                    ProcessionRef procession, StageTimes& times);
+  Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes,
+                                     ProcessionRef procession, StageTimes& times);
+  Task<Result<>> analyse(StepName step, const Declaration& declaration, Manifest& manifest);
+
+  Node& node_;
+  Analyst& analyst_;
+  Flusher flusher_;
+  ManifestWriter writer_;
+  std::map<StepName, uint32_t> failed_analyses_;
+  std::set<RunId> interrupted_;  // Their last analyses took every attempt.
+  std::shared_ptr<uint64_t> bytes_ahead_ = std::make_shared<uint64_t>();
+};
+
+}  // namespace tp

@@ -1,0 +1,228 @@
+#include "helper/publish/draft.hpp"
+
+#include "common/analysis/analysis.hpp"
+#include "common/format/chunks.hpp"
+#include "common/format/distinct.hpp"
+#include "common/format/labels.hpp"
+#include "common/format/step_index.hpp"
+#include "helper/publish/arrangement.hpp"
+
+namespace tp {
+namespace {
+
+bool has_every_part(const Declaration& declaration, std::span<const PackedRecord> parts) {
+  size_t named = declaration.writers;
+  for (const PackedRecord& part : parts) named += part.entry.header.part->earlier.size();
+  return parts.size() == named;
+}
+
+std::optional<TilingFault> check_count_of_arrays(const StepSum& step) {
+  uint64_t arrays = 0;
+  for (const auto& pack : step.packs) {
+    for (const FieldSum& field : pack->sum.fields) {
+      for (const PartBoxes& entry : pack->sum.rosters[field.roster])
+        arrays += pack->sum.layouts[entry.layout].size();
+    }
+  }
+  if (arrays <= kMaxArraysInAStep) return std::nullopt;
+  return TilingFault{
+      fmt::format("its writers have {} arrays in all, and the limit is {}", arrays, kMaxArraysInAStep)};
+}
+
+// Writes a whole step's fields into its draft, one after another.
+class Drafter {
+ public:
+  Drafter(StepDraft& draft, const StepSum& sum)
+      : draft_(draft), whole_(*draft.manifest.whole), forms_(whole_.forms), arranger_(sum) {}
+
+  void add(const FieldTotal& total, uint32_t level) {
+    auto [kind, form] = total.form.first().second;
+    if (const auto& other = total.value.dissent())
+      return leave_out(fmt::format("the value of '{}'", form.name), total.value.first().first, other->first);
+    WholeField field{std::exchange(form.name, {}), std::exchange(form.units, {}), kind, level};
+    form.is_static &= draft_.manifest.step == 0;
+    field.form = forms_.position_of(form);
+    draft_.index.figures.push_back({.stats = total.stats});
+    if (has_boxes(kind)) {
+      place_boxes(total, field);
+    } else {
+      place_value(total.value.first(), form, field);
+    }
+    draft_.index.described.fields.push_back(whole_.spec_of(field));
+    whole_.fields.push_back(std::move(field));
+  }
+
+  void add(const std::string& owner, const std::string& name, const Testimony<Attribute>& attribute) {
+    if (const auto& other = attribute.dissent()) {
+      return leave_out(fmt::format("attribute '{}'{}", name, owner.empty() ? "" : " of '" + owner + "'"),
+                       attribute.first().first, other->first);
+    }
+    draft_.index.attributes[owner][name] = attribute.first().second;
+  }
+
+ private:
+  void leave_out(std::string_view what, uint32_t one, uint32_t other) {
+    constexpr size_t kMostNamed = 4;
+    if (++left_out_ > kMostNamed + 1) return;
+    if (!draft_.remark.empty()) draft_.remark += "; ";
+    draft_.remark +=
+        left_out_ > kMostNamed
+            ? "and so on"
+            : fmt::format("writers {} and {} disagree on {}, so the step is published without it", one, other,
+                          what);
+  }
+
+  void place_boxes(const FieldTotal& total, WholeField& field) {
+    const std::shared_ptr<const Arrangement> arranged = arranger_.arrange(total, field.level);
+    draft_.fault = arranged->fault;
+    if (!draft_.fault && field.kind == ArrayKind::kRows) draft_.fault = check_column(field.name, arranged);
+    IndexChunks chunks;
+    std::vector<uint64_t> ends(whole_.index_file);
+    for (const Arrangement::Piece& piece : arranged->pieces) {
+      const auto& [pack, term] = total.terms[piece.term];
+      const uint32_t first = term->first_chunks[piece.entry];
+      const uint64_t start = piece.part->spread->chunk_offsets[first];
+      chunks.gaps.push_back(static_cast<int64_t>(start - std::exchange(ends[pack], start)));
+      for (const StoredChunk& chunk :
+           std::span(piece.part->header.chunks).subspan(first, term->chunk_counts[piece.entry])) {
+        chunks.sizes.push_back(chunk.size);
+        chunks.checksums.push_back(chunk.checksum);
+        ends[pack] += chunk.size;
+        field.stored_bytes += chunk.size;
+      }
+    }
+    field.boxes = static_cast<uint32_t>(arranged->boxes);
+    field.cells = arranged->cells;
+    field.error = total.error;
+    draft_.index.places.push_back({arranged->layout, encode_index_chunks(chunks)});
+  }
+
+  // Otherwise the same row of two columns would not be the same particle.
+  std::optional<TilingFault> check_column(const std::string& name,
+                                          const std::shared_ptr<const Arrangement>& column) {
+    const auto& [first_name, first] =
+        tables_.try_emplace(name.substr(0, name.rfind('/')), name, column).first->second;
+    std::vector<std::pair<uint32_t, uint64_t>> unlike;
+    std::ranges::set_symmetric_difference(first->rows, column->rows, std::back_inserter(unlike));
+    if (unlike.empty()) return std::nullopt;
+    const uint32_t seat = unlike.front().first;
+    const auto rows_in = [&](const Arrangement& one) {
+      return one.rows.contains(seat) ? one.rows.at(seat) : 0;
+    };
+    return TilingFault{
+        fmt::format("writer {} has {} rows of column '{}', but {} of '{}': every row of a table "
+                    "must have all its columns",
+                    seat, rows_in(*first), first_name, rows_in(*column), name),
+        {seat}};
+  }
+
+  // It becomes a block in the index file, so that readers need know nothing more of scalars and texts.
+  void place_value(const Testimony<std::string>::Word& word, const FieldSpec& form, WholeField& field) {
+    const auto& [seat, value] = word;
+    field.cells = value.size() / size_of(form.dtype);
+    const Box box{.extent = {1, 1, field.cells}};
+    IndexLayout layout;
+    IndexChunks chunks;
+    if (field.cells > 0) {
+      layout = {{seat}, {whole_.index_file}, {field.boxes = 1}};
+      layout.add_box(box, 1);
+      chunks.gaps = {static_cast<int64_t>(value_bytes_)};
+    }
+    for (const Chunk& chunk : chunks_of(box, form.dtype)) {
+      const EncodedChunk encoded =
+          encode_chunk({.dtype = form.dtype, .fill_value = form.fill_value}, chunk.box.extent,
+                       bytes_of(value).subspan(chunk.offset, chunk.size));
+      chunks.sizes.push_back(static_cast<uint32_t>(encoded.bytes.size()));
+      chunks.checksums.push_back(checksum(encoded.bytes.span()));
+      draft_.index.figures.back().stats.merge(encoded.stats);
+      draft_.index.values.push_back(encoded.bytes);
+      field.stored_bytes += encoded.bytes.size();
+    }
+    value_bytes_ += field.stored_bytes;
+    draft_.index.places.push_back({encode_index_layout(layout), encode_index_chunks(chunks)});
+  }
+
+  StepDraft& draft_;
+  WholeStep& whole_;
+  DistinctValues<FieldSpec> forms_;
+  Arranger arranger_;
+  std::map<std::string, std::pair<std::string, std::shared_ptr<const Arrangement>>>
+      tables_;  // First columns.
+  uint64_t value_bytes_ = 0;
+  size_t left_out_ = 0;
+};
+
+Buffers section_of(const IndexDraft& index, size_t field, const FieldResult& figures) {
+  Buffers section = index.places[field];
+  section.push_back(encode_index_figures(figures));
+  return section;
+}
+
+Result<> list_for_analyses(StepDraft& draft) {
+  for (uint32_t field = 0; field < draft.index.described.fields.size(); ++field) {
+    FieldSpec& spec = draft.index.described.fields[field];
+    if (!wants_analysis(spec) || spec.domain().cells() == 0) continue;
+    spec.blocks = kMaxBlocksPerStep;  // Helpers check a share's field as if it were declared.
+    const Buffer section = join(section_of(draft.index, field, draft.index.figures[field]));
+    Result<FieldResult> result = decode_index_section(draft.manifest, field, section.span());
+    if (!result) return fail(result.error());
+    draft.manifest.fields.push_back(std::move(*result));
+  }
+  return {};
+}
+
+}  // namespace
+
+StepDraft draft_blocks(const Declaration& declaration, StepIndex step,
+                       std::span<const PackedRecord> records) {
+  StepDraft draft{build_manifest(declaration, step, records), describe_label_clash(declaration, records)};
+  draft.fault = check_tiling(declaration, draft.manifest);
+  return draft;
+}
+
+Result<StepDraft> draft_whole_step(const Declaration& declaration, StepIndex step,
+                                   std::span<const PackedRecord> parts, const StepSum& sum) {
+  if (!has_every_part(declaration, parts))
+    return fail(Code::kUnavailable, "some of its parts were not collected");
+  const std::span<const PackedRecord> endings = parts.first(declaration.writers);
+  StepDraft draft{{.step = step, .label = agreed_label(endings)}, describe_label_clash(declaration, endings)};
+  draft.fault = find_number_clash(endings);
+  if (!draft.fault) draft.fault = sum.find_disagreement();
+  if (!draft.fault) draft.fault = check_count_of_arrays(sum);
+  if (draft.fault) return draft;
+
+  Manifest& manifest = draft.manifest;
+  for (const auto& pack : sum.packs) manifest.files.push_back(pack->file);
+  manifest.whole = {number_in(endings.front().entry.header.digest), static_cast<uint32_t>(sum.packs.size())};
+  manifest.files.emplace_back();
+  draft.index.described.id = declaration.id;
+  for (const PackedRecord& ending : endings) draft.index.endings.push_back(ending.entry.header.digest);
+  Drafter drafter(draft, sum);
+  for (const auto& [key, total] : sum.fields) {
+    drafter.add(total, key.second);
+    if (draft.fault) return draft;
+  }
+  for (const auto& [key, attribute] : sum.attributes) drafter.add(key.first, key.second, attribute);
+  return list_for_analyses(draft).map([&] { return std::move(draft); });
+}
+
+Buffers seal_index(Manifest& manifest, IndexDraft index, std::string file_name) {
+  WholeStep& whole = *manifest.whole;
+  manifest.files[whole.index_file] = std::move(file_name);
+  for (FieldResult& analysed : std::exchange(manifest.fields, {})) {
+    const uint32_t field = analysed.field;
+    index.figures[field] = std::move(analysed);
+  }
+  Buffers file = index.values;
+  uint64_t size = total_size(file);
+  const auto append = [&](const Buffers& section) {
+    file.insert(file.end(), section.begin(), section.end());
+    return FileRange{std::exchange(size, size + total_size(section)), total_size(section)};
+  };
+  for (size_t field = 0; field < whole.fields.size(); ++field)
+    whole.fields[field].section = append(section_of(index, field, index.figures[field]));
+  whole.endings = append({encode_endings(index.endings)});
+  return file;
+}
+
+}  // namespace tp

@@ -1,0 +1,34 @@
+// A step's manifest before its analyses, or why it can never have one. No I/O.
+#pragma once
+
+#include "helper/publish/step_sum.hpp"
+
+namespace tp {
+
+// What a whole step's draft has beside its manifest.
+struct IndexDraft {
+  Buffers values;                    // The chunks of scalars and texts, which start the file.
+  std::vector<Buffers> places;       // For each of the step's fields: its section, but for the figures.
+  std::vector<FieldResult> figures;  // Likewise. They have no blocks.
+  Declaration described;             // Has each of those fields, for the analyses.
+  StepAttributes attributes;         // Those that came with the step.
+  std::vector<Digest> endings;
+};
+
+struct StepDraft {
+  Manifest manifest;  // That of a whole step has a FieldResult for each field that wants an analysis.
+  std::string remark;
+  std::optional<TilingFault> fault;
+  IndexDraft index;
+};
+
+// Of a declared run's step.
+StepDraft draft_blocks(const Declaration& declaration, StepIndex step, std::span<const PackedRecord> records);
+// `parts` are those that count, in slot order, and `sum` has them all.
+Result<StepDraft> draft_whole_step(const Declaration& declaration, StepIndex step,
+                                   std::span<const PackedRecord> parts, const StepSum& sum);
+
+// The index file of an analysed whole step. Completes the manifest, which then names it.
+Buffers seal_index(Manifest& manifest, IndexDraft index, std::string file_name);
+
+}  // namespace tp

@@ -1,0 +1,55 @@
+// Asks holders to write their records of a step.
+#pragma once
+
+#include "helper/ledger/messages.hpp"
+#include "helper/node/node.hpp"
+#include "helper/publish/writing_patience.hpp"
+
+namespace tp {
+
+struct FlushOrder {
+  Address address;
+  Flush request;
+};
+
+class Flusher {
+ public:
+  Flusher(Node& node, size_t least_for_a_round)
+      : node_(node), least_for_a_round_(least_for_a_round), patience_(node.loop, node.rpc) {}
+
+  // Fewer records than this might make too many files, if they were written apart from the rest of a step.
+  [[nodiscard]] size_t least_for_a_round() const { return least_for_a_round_; }
+  // Asks for each block from the first of its holders that is neither known to be away nor in `failed`.
+  // One that has lately been far slower than all others comes last. `votes` are in slot order.
+  [[nodiscard]] std::vector<FlushOrder> plan(const StepName& step, std::span<const Vote* const> votes,
+                                             const std::set<HelperId>& failed, Need need) const;
+  // Gives the helpers that refused or were silent.
+  Task<std::vector<HelperId>> flush(std::vector<FlushOrder> orders);
+  // Null if it has left, restarted, lost its lease or been forgotten.
+  [[nodiscard]] const HelperEntry* holder(Incarnation incarnation) const;
+
+  // For a helper that is known to be slow with the store.
+  void pass_over(const HelperId& helper) { laggard_ = {helper, 2, node_.loop.now()}; }
+
+ private:
+  struct Outcome {
+    HelperId helper;
+    bool is_done = false;
+  };
+  // The helper that has held up the last rounds alone.
+  struct Laggard {
+    HelperId helper;
+    int rounds = 0;
+    Instant last;
+  };
+
+  Task<> ask(FlushOrder order, Inbox<Outcome> outcomes);
+  [[nodiscard]] bool lags(const HelperId& helper) const;
+
+  Node& node_;
+  size_t least_for_a_round_;
+  WritingPatience patience_;
+  Laggard laggard_;
+};
+
+}  // namespace tp

@@ -1,0 +1,167 @@
+#include "helper/publish/manifest_writer.hpp"
+
+#include "common/format/layout.hpp"
+#include "common/store/results.hpp"
+#include "common/store/run_files.hpp"
+#include "helper/ledger/chain.hpp"
+#include "helper/node/tidy.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kSweepDelay = 30s;
+constexpr int kMostSweeps = 10;
+constexpr Duration kLongestWrite = 2s;  // That a drain waits for.
+// Agreeing takes six requests, and a create one. With more, a manifest's time would only be further off.
+constexpr StepIndex kMostAgreedAhead = 7;
+
+Result<> check_in_store(Store& store, const RunId& run) {
+  return is_in_store(store, run).and_then([&](bool is_there) {
+    return is_there ? Result<>() : fail(removed_error(run));
+  });
+}
+
+// A pack may be listed before its writer has synced the folder. Tells whether the store agrees first.
+Result<bool> sync_step(Store& store, const StepName& step, bool has_files) {
+  const Result<> synced = has_files ? store.sync(layout::step_folder(step.run, step.step)) : Result<>();
+  return synced.map([&] { return store.agrees_first(); });
+}
+
+struct SealedManifest {
+  std::optional<Buffer> bytes;  // Nothing if the step has a manifest already.
+  // The files that they name, unless the bytes are those of another attempt.
+  std::optional<std::vector<std::string>> files;
+};
+
+// It takes the draft over, since freeing a wide one would take too long on the loop.
+SealedManifest encode_draft(Store& /*store*/, const std::shared_ptr<Manifest>& draft) {
+  Manifest manifest = std::move(*draft);
+  Buffer bytes = encode_manifest(manifest);
+  return {std::move(bytes), std::move(manifest.files)};
+}
+
+Result<SealedManifest> seal_manifest(Store& store, const StepName& step, const SealedManifest& mine) {
+  const std::string key = layout::manifest(step.run, step.step);
+  const Result<std::optional<Buffer>> agreed = store.agree(key, *mine.bytes);
+  if (const Result<> there = check_in_store(store, step.run); !there) {
+    // A namesake must not find these bytes.
+    if (there.error().code == Code::kClosed) std::ignore = store.end_agreement(key);
+    return fail(there.error());
+  }
+  if (!agreed) return fail(agreed.error());
+  return *agreed && (*agreed)->text() == mine.bytes->text() ? mine : SealedManifest{*agreed};
+}
+
+// True if this call created it.
+Result<bool> create_manifest(Store& store, const StepName& step, const std::optional<Buffer>& bytes) {
+  if (!bytes) return false;
+  const std::string key = layout::manifest(step.run, step.step);
+  Result<bool> created = store.create_under(layout::declaration(step.run), key, {*bytes});
+  // A run that has only lost its declaration goes on.
+  if (!created && created.error().code == Code::kNotFound && is_in_store(store, step.run).value_or(false))
+    return store.create(key, {*bytes});
+  return created;
+}
+
+Result<> tidy_after_create(Store& store, const StepName& step, const SealedManifest& sealed, bool created) {
+  const std::string key = layout::manifest(step.run, step.step);
+  const Result<> kept =
+      sealed.bytes ? withdraw_from_namesake(store, step.run, key, *sealed.bytes) : Result<>();
+  std::ignore = store.end_agreement(key);  // What is left of it does no harm.
+  if (!kept) return kept;
+  if (created && sealed.files) return remove_all_but(store, step, *sealed.files);
+  return tidy_if_published(store, step).map([](bool /*published*/) {});
+}
+
+Result<> sweep_step(Store& store, const StepName& step) {
+  return tidy_if_published(store, step).and_then([&](bool published) {
+    return published ? store.end_agreement(layout::manifest(step.run, step.step)) : Result<>();
+  });
+}
+
+}  // namespace
+
+// A namesake's manifest must not pass for this run's.
+Result<bool> find_published(Store& store, const StepName& step) {
+  return check_in_store(store, step.run).and_then([&] { return tidy_if_published(store, step); });
+}
+
+struct ManifestWriter::Job {
+  StepName step;
+  std::shared_ptr<Manifest> manifest;
+  ProcessionRef procession;
+  StageTimes times;
+};
+
+bool ManifestWriter::is_writing() const {
+  return writes_ > 0 && node_.loop.now() < last_write_ + kLongestWrite;
+}
+
+Task<Result<ManifestWriter::Outcome>> ManifestWriter::write(StepName step, Manifest manifest,
+                                                            ProcessionRef procession, StageTimes& times) {
+  const auto job = std::make_shared<Job>(
+      Job{std::move(step), std::make_shared<Manifest>(std::move(manifest)), std::move(procession), times});
+  const Inbox<Result<Outcome>> done(node_.loop);
+  scope_.spawn(see_through(job, done));
+  Result<Outcome> outcome = co_await done;
+  times = job->times;
+  co_return outcome;
+}
+
+// It tidies up even if its ledger has moved meanwhile, and nobody waits for it.
+Task<> ManifestWriter::see_through(std::shared_ptr<Job> job, Inbox<Result<Outcome>> done) {
+  ++writes_;
+  last_write_ = node_.loop.now();
+  Result<Outcome> outcome = co_await create_in_turn(*job);
+  --writes_;
+  done.push(std::move(outcome));
+}
+
+Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
+  using Gate = Procession::Gate;
+  const StepName& step = job.step;
+  Procession& procession = *job.procession;
+  const Result<bool> agrees_first =
+      co_await node_.in_store(Lane::kPublish, sync_step, step, !job.manifest->files.empty());
+  if (!agrees_first) co_return fail(agrees_first.error());
+  job.times.mark(StageTimes::kManifest);
+
+  co_await procession.reach(Gate::kVisible, step.step, *agrees_first ? kMostAgreedAhead : 0);
+  const bool may_seal = co_await procession.reach(Gate::kSealed, step.step);
+  if (!may_seal) co_return Outcome::kDroppedOut;
+  job.times.mark(StageTimes::kQueue);
+  job.manifest->published_unix_ms = node_.loop.unix_ms();
+  procession.pass(Gate::kSealed, step.step);
+  scope_.spawn(sweep_later(step));  // Even a write that fails may have taken effect.
+  const SealedManifest mine = co_await node_.in_store(Lane::kPublish, encode_draft, job.manifest);
+  const Result<SealedManifest> sealed = co_await node_.in_store(Lane::kPublish, seal_manifest, step, mine);
+  if (!sealed) co_return fail(sealed.error());
+  job.times.mark(StageTimes::kManifest);
+
+  const bool may_create = co_await procession.reach(Gate::kVisible, step.step);
+  if (!may_create) {
+    std::ignore = co_await node_.in_store(Lane::kPublish, sweep_step, step);  // A rival may have finished.
+    co_return Outcome::kDroppedOut;
+  }
+  job.times.mark(StageTimes::kQueue);
+  last_write_ = node_.loop.now();
+  // Not behind the work for later steps, which all wait for this.
+  const Result<bool> created = co_await node_.in_store(Lane::kControl, create_manifest, step, sealed->bytes);
+  if (!created) co_return fail(created.error());
+  job.times.mark(StageTimes::kManifest);
+  if (*created) procession.pass(Gate::kVisible, step.step);
+  const Result<> tidy = co_await node_.in_store(Lane::kPublish, tidy_after_create, step, *sealed, *created);
+  if (!tidy) co_return fail(tidy.error());
+  co_return *created ? Outcome::kCreated : Outcome::kWasThere;
+}
+
+// Catches the file of a late writer that died before it could look for the manifest.
+Task<> ManifestWriter::sweep_later(StepName step) {
+  for (int tries = 0; tries < kMostSweeps; ++tries) {
+    co_await sleep(node_.loop, kSweepDelay);
+    const Result<> swept = co_await node_.in_store(Lane::kPublish, sweep_step, step);
+    if (swept) break;
+  }
+}
+
+}  // namespace tp

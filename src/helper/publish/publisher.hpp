@@ -1,0 +1,94 @@
+// A ledger member's watch on its run's oldest unpublished step. The leader publishes it at once, and
+// the others back it up. Each polls the rest, because it may hold only two thirds of a full ledger.
+// The leader prepares the complete steps behind that one meanwhile.
+#pragma once
+
+#include <deque>
+
+#include "helper/ledger/member.hpp"
+#include "helper/ledger/proposer.hpp"
+#include "helper/ledger/rules.hpp"
+#include "helper/publish/assembler.hpp"
+#include "helper/publish/finished_holders.hpp"
+#include "helper/publish/lead.hpp"
+
+namespace tp {
+
+class Publisher {
+ public:
+  // `run` must be in the epoch of `member`, which must be intact. `on_rest` runs when a step is published, or
+  // turns out to be beyond the pool's help.
+  Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRef run, std::shared_ptr<Member> member,
+            std::function<void()> on_rest);
+  ~Publisher();
+
+  [[nodiscard]] ConfigId config() const { return member_->config(); }
+
+ private:
+  struct Filling {
+    FinishedHolders holders;
+    bool watched = false;  // By flush_early().
+  };
+
+  // One step of a procession.
+  struct Attempt {
+    StepIndex step = 0;
+    StageTimes times;
+    std::shared_ptr<void> room;
+    bool is_over = false;
+    std::vector<BlockDigest> blocks;
+    Result<Publication> outcome = Publication{Publication::Kind::kDroppedOut};
+  };
+
+  void on_change(StepIndex step);
+  void watch_filling(StepIndex step);
+  Task<> flush_early(StepIndex step);
+  void flush_ahead(StepIndex step);
+  void flush(StepIndex step, std::span<const Vote* const> votes);
+  Task<> send(std::vector<FlushOrder> orders);
+  [[nodiscard]] bool is_full(StepIndex step) const;
+  [[nodiscard]] Instant next_poll() const;
+  Task<> run();
+  [[nodiscard]] Duration quiet_for(StepIndex step) const;
+  Task<> publish_from(StepIndex first);
+  [[nodiscard]] bool may_prepare(StepIndex step) const;
+  Task<> try_step(Attempt& attempt);
+  void note_visible(Attempt& attempt);
+  void note_problem(Result<Publication> publication);
+  void note_assembling();
+  Task<std::optional<std::vector<Vote>>> learn(StepIndex step);
+  [[nodiscard]] SomeBlocks sample_of_lacking(StepIndex step) const;
+  Task<std::optional<std::vector<Vote>>> look_at_all(StepIndex step);
+  Task<std::optional<std::vector<Vote>>> look(StepIndex step, std::optional<SomeBlocks> only);
+  Task<MemberStates> poll(StepIndex step, std::optional<SomeBlocks> only);
+  Task<bool> finish_votes(std::vector<Vote>& votes);
+  Task<> finish_in_turn(std::vector<Vote>& votes, size_t& next, Inbox<bool> done);
+  void announce(Published notice);
+  void on_handoff(const Handoff& news);
+
+  Node& node_;
+  Proposer& proposer_;
+  Assembler& assembler_;
+  RunRef run_;
+  std::shared_ptr<Member> member_;
+  std::function<void()> on_rest_;
+  size_t position_ = 0;
+  Lead lead_;
+  bool leading_ = false;  // The leader, or whichever published the last step.
+  bool stuck_ = false;    // The oldest step can never publish.
+  StepIndex oldest_ = 0;
+  StepClock clock_;
+  std::set<StepIndex> flushed_ahead_;
+  std::map<StepIndex, Filling> filling_;
+  Instant news_;  // The last about the oldest step.
+  Instant not_before_;
+  Duration back_off_{0};
+  std::optional<Instant> deferring_since_;
+  std::optional<Instant> lost_since_;  // Blocks of the oldest step.
+  ProcessionRef procession_;           // The last one.
+  std::deque<Attempt> under_way_;      // Its steps, until they are announced.
+  Bell changed_;
+  Scope scope_;
+};
+
+}  // namespace tp

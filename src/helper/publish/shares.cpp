@@ -1,0 +1,56 @@
+#include "helper/publish/shares.hpp"
+
+#include <algorithm>
+
+#include "common/format/layout.hpp"
+
+namespace tp {
+namespace {
+
+constexpr uint64_t kLeastShareBytes = uint64_t{8} << 20;
+constexpr uint64_t kMostShareBytes = uint64_t{256} << 20;
+constexpr uint64_t kUsualShares = 32;  // So many of a plug-in's largest outputs fit in a merge.
+constexpr uint64_t kBytesForABlock = uint64_t{16} << 10;  // What finding and reading a block costs.
+
+uint64_t cost_of(const FieldSpec& spec, std::span<const StoredBlock> blocks) {
+  uint64_t total = 0;
+  for (const StoredBlock& block : blocks) total += block.box.cells() * size_of(spec.dtype) + kBytesForABlock;
+  return total;
+}
+
+}  // namespace
+
+bool is_one_share(const FieldSpec& spec, const FieldResult& field) {
+  return cost_of(spec, field.blocks) <= kLeastShareBytes;
+}
+
+std::vector<AnalysisShare> share_out(const Declaration& declaration, const Manifest& manifest,
+                                     const FieldResult& field) {
+  const FieldSpec& spec = declaration.fields[field.field];
+  const uint64_t total = cost_of(spec, field.blocks);
+  const uint64_t share_bytes =
+      std::clamp((total + kUsualShares - 1) / kUsualShares, kLeastShareBytes, kMostShareBytes);
+  std::vector<StoredBlock> blocks = field.blocks;
+  std::ranges::stable_sort(blocks, {}, [](const StoredBlock& block) { return block.box.start; });
+
+  std::vector<AnalysisShare> shares;
+  std::map<uint32_t, uint32_t> key_of_file;
+  uint64_t bytes = share_bytes;
+  for (StoredBlock& block : blocks) {
+    if (bytes >= share_bytes) {
+      shares.push_back({.stats = field.stats});
+      key_of_file.clear();
+      bytes = 0;
+    }
+    AnalysisShare& share = shares.back();
+    const auto [key, is_new] = key_of_file.emplace(block.file, share.keys.size());
+    if (is_new)
+      share.keys.push_back(layout::step_file(declaration.id, manifest.step, manifest.files[block.file]));
+    block.file = key->second;
+    bytes += cost_of(spec, {&block, 1});
+    share.blocks.push_back(std::move(block));
+  }
+  return shares;
+}
+
+}  // namespace tp

@@ -1,0 +1,17 @@
+// The assembler's reading and writing for a whole step, before and after its analyses.
+#pragma once
+
+#include "helper/node/node.hpp"
+#include "helper/publish/draft.hpp"
+
+namespace tp {
+
+// Reads the sums of the packs that hold `parts`, side by side. Those are the parts that count, in slot order.
+Task<Result<StepDraft>> read_whole_step(Node& node, RunRef run, StepIndex step,
+                                        std::vector<PackedRecord> parts);
+
+// Writes what must be durable before the manifest, and completes that: the index, the step's number and its
+// attributes. If it has any of the last, the step before must be published.
+Task<Result<>> write_whole_step(Node& node, StepName step, StepDraft& draft);
+
+}  // namespace tp

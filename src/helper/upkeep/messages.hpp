@@ -1,0 +1,38 @@
+#pragma once
+
+#include "helper/upkeep/visit.hpp"
+
+namespace tp::upkeep {
+
+// How long a caller waits for an answer or a heartbeat.
+constexpr std::chrono::seconds kPatience{5};
+
+// To the dean: the run has published a step. It only saves time, so it may be lost.
+struct StepNews {
+  static constexpr uint16_t kType = 120;
+  RunId run;
+  MSGPACK_DEFINE(run)
+};
+
+struct VisitRun {
+  static constexpr uint16_t kType = 121;
+  using Reply = VisitReport;
+  std::string note;
+  std::optional<RunId> run;
+  int64_t unix_ms = 0;  // The dean's. A step expires only once both helpers' clocks say so.
+  MSGPACK_DEFINE(note, run, unix_ms)
+};
+
+struct ComputeShare {
+  static constexpr uint16_t kType = 122;
+  // With neither, the helper is busy.
+  struct Reply {
+    std::optional<WindowResult> result;
+    std::string problem;
+    MSGPACK_DEFINE(result, problem)
+  };
+  Share share;
+  MSGPACK_DEFINE(share)
+};
+
+}  // namespace tp::upkeep

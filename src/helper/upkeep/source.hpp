@@ -1,0 +1,40 @@
+// A run's steps by their indexes, with no request that grows with the run. Thread-safe. Calls block.
+#pragma once
+
+#include "results/reader/run.hpp"
+
+namespace tp::upkeep {
+
+// The store must outlive the run.
+Run borrow_run(Store& store, RunInfo info);
+
+class Source {
+ public:
+  // It goes by the deletions that have begun by now. The run must have published a step.
+  static Result<Source> open(const Run& run);
+
+  // Nothing if the step is deleted. kCorrupt if it is lost.
+  [[nodiscard]] Result<std::optional<Step>> step(StepIndex index) const;
+  [[nodiscard]] bool has_static_fields() const { return first_ != nullptr; }
+
+ private:
+  std::shared_ptr<Store> store_;
+  std::shared_ptr<const RunInfo> info_;
+  std::shared_ptr<AttributeHistory> attributes_;
+  std::shared_ptr<const Manifest> first_;
+  Marks marks_;
+};
+
+// The id in the step's outline of a field on a level.
+struct OwnField {
+  uint32_t id = 0;
+  const FieldSpec* spec = nullptr;
+  const StepFields::Entry* entry = nullptr;
+};
+// Every field of the step, on every level.
+std::vector<OwnField> fields_in(const Step& step);
+
+// How many steps are published, if `known` are for certain.
+Result<StepIndex> find_published(Store& store, const RunId& run, StepIndex known);
+
+}  // namespace tp::upkeep

@@ -1,0 +1,72 @@
+// One look at a run, which does a bounded part of the work that is due. All that it knows is in the store, so
+// it may be cut short anywhere, and visits to one run may overlap. Calls block.
+//
+//   begin(); then next_window(), its shares and publish(), as often as wanted; then end()
+#pragma once
+
+#include <set>
+
+#include "helper/upkeep/thinning.hpp"
+
+namespace tp::upkeep {
+
+struct VisitReport {
+  std::string run;                   // For messages.
+  bool is_over = false;              // No work will ever be due, and the note is gone.
+  bool has_moved = false;            // There may be more to do at once.
+  bool is_open = false;              // The run may publish more.
+  std::optional<int64_t> due_in_ms;  // When a step grows too old.
+  uint64_t windows = 0;
+  uint64_t deleted = 0;
+  std::string problem;
+  MSGPACK_DEFINE(run, is_over, has_moved, is_open, due_in_ms, windows, deleted, problem)
+};
+
+class Visit {
+ public:
+  // With `run`, a note that is absent or damaged is begun anew.
+  Visit(Store& store, const std::string& note, std::optional<RunId> run)
+      : store_(store), key_(note_key(note)), named_(std::move(run)), report_{key_} {}
+  Visit(const Visit&) = delete;
+  Visit& operator=(const Visit&) = delete;
+
+  void begin();
+  // Null if none is due. It is valid until the next call of this.
+  const WindowPlan* next_window();
+  void publish(Result<WindowResult> result, int64_t unix_ms);
+  // Deletes what is due at that time, and saves the note.
+  VisitReport end(int64_t unix_ms);
+
+ private:
+  using Rules = std::array<Expiry, 2>;
+
+  // Keeps the first problem for the report. One part's trouble stops no other.
+  bool went_well(const auto& outcome) {
+    if (!outcome && report_.problem.empty()) report_.problem = outcome.error().message;
+    return outcome.has_value();
+  }
+  Result<> open_run();
+  Result<> scan();
+  void note_wishes(std::span<const FieldSpec> fields, StepIndex step);
+  [[nodiscard]] StepIndex first_needed() const;
+  [[nodiscard]] Result<Rules> read_rules() const;
+  void thin(const Rules& rules, int64_t unix_ms);
+  Result<> save(const Result<Rules>& rules);
+
+  Store& store_;
+  std::string key_;
+  std::optional<RunId> named_;
+  VisitReport report_;
+  UpkeepNote note_;
+  std::string saved_;  // The note as the store has it.
+  std::optional<Run> run_;
+  bool is_deleted_ = false;
+  bool has_all_steps_ = false;  // The run is closed, and the note has scanned it all.
+  std::map<uint32_t, Series> series_;
+  std::set<uint32_t> ended_;    // The lengths whose windows wait for no step.
+  std::set<uint32_t> stalled_;  // Those that have failed in this visit.
+  std::optional<WindowPlan> plan_;
+  uint32_t planned_ = 0;  // Its length.
+};
+
+}  // namespace tp::upkeep

@@ -1,0 +1,130 @@
+#include "helper/upkeep/visitor.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "common/async/side_by_side.hpp"
+#include "helper/upkeep/job.hpp"
+#include "helper/upkeep/share.hpp"
+
+namespace tp::upkeep {
+namespace {
+
+constexpr Duration kLongestVisit = 5s;  // It begins no window after that, so that deletions have their turn.
+constexpr Duration kFirstPause = 10ms;
+constexpr Duration kLongestPause = 1s;
+constexpr size_t kMostSharesAtOnce = 128;
+constexpr int kMostProblems = 3;  // One helper's store may be at fault.
+constexpr int kMostSilences = 20;
+
+}  // namespace
+
+struct Visitor::Spread {
+  Result<WindowResult> total;
+  uint64_t next_helper = 0;
+  std::string owner;
+};
+
+Visitor::Visitor(Node& node) : node_(node) {
+  node_.rpc.serve<VisitRun>(Access::kPoolKey, [this](VisitRun request, const Caller& caller) {
+    scope_.spawn(visit(std::move(request), caller));
+  });
+  node_.rpc.serve<ComputeShare>(Access::kPoolKey, [this](ComputeShare request, const Caller& caller) {
+    if (is_computing_ || node_.draining) return caller.reply(ComputeShare::Reply());
+    scope_.spawn(compute(std::move(request), caller));
+  });
+}
+
+Task<> Visitor::visit(VisitRun request, Caller caller) {
+  const auto earlier = visiting_.find(request.note);
+  if (node_.draining || (earlier != visiting_.end() && earlier->second->hangs()))
+    co_return caller.refuse({Code::kUnavailable, "another helper must do it"});
+  if (earlier != visiting_.end()) co_return caller.reply(VisitReport{.has_moved = true});
+  Job job(node_, caller);
+  visiting_[request.note] = &job;
+  const Instant began = node_.loop.now();
+  const auto visit = std::make_shared<Visit>(job.store(), request.note, request.run);
+  const auto begin = [visit] {
+    visit->begin();
+    return visit->next_window();
+  };
+  const WindowPlan* plan = co_await job.run(begin);
+  while (plan != nullptr) {
+    const auto result = std::make_shared<Result<WindowResult>>();
+    *result = co_await spread(*plan);
+    const auto go_on = [visit, result, now = node_.loop.unix_ms(),
+                        has_time = node_.loop.now() < began + kLongestVisit] {
+      visit->publish(std::move(*result), now);
+      return has_time ? visit->next_window() : nullptr;
+    };
+    plan = co_await job.run(go_on);
+  }
+  const auto end = [visit, now = std::min(request.unix_ms, node_.loop.unix_ms())] { return visit->end(now); };
+  const VisitReport report = co_await job.run(end);
+  visiting_.erase(request.note);
+  log(report);
+  caller.reply(report);
+}
+
+void Visitor::log(const VisitReport& report) {
+  node_.count("upkeep_visits");
+  node_.count("windows_published", report.windows);
+  node_.count("steps_deleted", report.deleted);
+  if (report.problem.empty()) {
+    problems_.erase(report.run);
+    return;
+  }
+  node_.count("upkeep_failed");
+  if (std::exchange(problems_[report.run], report.problem) != report.problem)
+    spdlog::warn("the windows or the expiry of {} must wait: {}", report.run, report.problem);
+}
+
+// A window leaves others three quarters of what its owner's steps must, so that it still fits once those have
+// stopped: they may have to wait for it before they can be deleted.
+Task<Result<WindowResult>> Visitor::spread(const WindowPlan& plan) {
+  node_.note_user(plan.owner);
+  Spread spread{.next_helper = node_.loop.random() / 2, .owner = plan.owner};
+  const auto work = [&](size_t number) {
+    Share share = share_of(plan, number);
+    share.window.leaves_free = node_.allowances.leaves_free(plan.owner).value_or(UINT64_MAX) / 4 * 3;
+    return place({std::move(share)}, spread);
+  };
+  const size_t at_once = std::clamp<size_t>(node_.directory.ring().size(), 1, kMostSharesAtOnce);
+  co_await side_by_side(node_.loop, plan.shares.size(), at_once, work);
+  co_return std::move(spread.total);
+}
+
+Task<> Visitor::place(ComputeShare request, Spread& spread) {
+  const Inbox<Answer<ComputeShare::Reply>> answers(node_.loop);
+  int problems = 0;
+  int silences = 0;
+  for (Duration pause = kFirstPause; spread.total; pause = std::min(2 * pause, kLongestPause)) {
+    const auto& ring = node_.directory.ring();
+    node_.ask(ring.empty() ? node_.self.address : ring[spread.next_helper++ % ring.size()]->identity.address,
+              request, kPatience, answers);
+    Answer<ComputeShare::Reply> answer = co_await answers;
+    Result<ComputeShare::Reply>& reply = answer.result;
+    if (reply && reply->result && node_.allowances.note_taken(spread.owner, reply->result->stored_bytes))
+      node_.report_due.ring();
+    if (!spread.total) break;
+    if (reply && reply->result) co_return merge_into(*spread.total, std::move(*reply->result));
+    if (!reply && ++silences == kMostSilences) spread.total = fail(reply.error());
+    if (reply && !reply->problem.empty() && ++problems == kMostProblems)
+      spread.total = fail(Code::kUnavailable, "{}", reply->problem);
+    co_await sleep(node_.loop, jittered(node_.loop, pause));
+  }
+}
+
+Task<> Visitor::compute(ComputeShare request, Caller caller) {
+  is_computing_ = true;
+  Job job(node_, caller);
+  const auto work = [&store = job.store(), share = std::make_shared<Share>(std::move(request.share))] {
+    return compute_share(store, *share);
+  };
+  Result<WindowResult> result = co_await job.run(work);
+  is_computing_ = false;
+  if (result) node_.count("window_shares_computed");
+  caller.reply(result ? ComputeShare::Reply{std::move(*result)}
+                      : ComputeShare::Reply{.problem = result.error().message});
+}
+
+}  // namespace tp::upkeep

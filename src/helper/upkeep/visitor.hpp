@@ -1,0 +1,32 @@
+// A helper's visits to runs, whose windows it spreads over the pool, and its shares of other visitors'
+// windows.
+#pragma once
+
+#include "helper/node/node.hpp"
+#include "helper/upkeep/messages.hpp"
+
+namespace tp::upkeep {
+
+class Job;
+
+class Visitor {
+ public:
+  explicit Visitor(Node& node);
+
+ private:
+  struct Spread;
+
+  Task<> visit(VisitRun request, Caller caller);
+  Task<Result<WindowResult>> spread(const WindowPlan& plan);
+  Task<> place(ComputeShare request, Spread& spread);
+  Task<> compute(ComputeShare request, Caller caller);
+  void log(const VisitReport& report);
+
+  Node& node_;
+  std::map<std::string, const Job*> visiting_;   // By note.
+  std::map<std::string, std::string> problems_;  // The last that was logged of each run.
+  bool is_computing_ = false;                    // One share at a time bounds its memory, and its cores.
+  Scope scope_;
+};
+
+}  // namespace tp::upkeep

@@ -1,0 +1,126 @@
+#include "operator/local/helper_folder.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "common/pool/private_file.hpp"
+#include "operator/local/process.hpp"
+#include "operator/migrate/old_journal.hpp"
+
+namespace tp::local {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array<std::string_view, 4> kPhaseNames = {"starting", "serving", "draining", "drained"};
+
+std::string phase_line(Phase phase) {
+  return fmt::format("{} {}\n", getpid(), kPhaseNames.at(static_cast<size_t>(phase)));
+}
+
+FolderState read_phase(const fs::path& folder) {
+  pid_t pid = 0;
+  std::string name;
+  std::ifstream(folder / "phase") >> pid >> name;
+  const auto* const known = std::ranges::find(kPhaseNames, name);
+  return {pid,
+          known == kPhaseNames.end() ? Phase::kStarting : static_cast<Phase>(known - kPhaseNames.begin())};
+}
+
+Result<> check_id(const HelperId& id) {
+  const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.'; };
+  if (!id.empty() && id.size() <= kMaxNameBytes && std::ranges::all_of(id, plain)) return {};
+  return fail(Code::kInvalid, "a helper's id is 1 to {} letters, digits, '-', '_' or '.', not \"{}\"",
+              kMaxNameBytes, id);
+}
+
+Result<HelperId> settle_id(const fs::path& folder, const HelperId& wanted, const HelperId& fresh) {
+  Result<std::string> remembered = read_small_file(folder / "id");
+  if (!remembered && remembered.error().code != Code::kNotFound) return remembered;
+  if (!remembered) {
+    const HelperId& id = wanted.empty() ? fresh : wanted;
+    return check_id(id).and_then([&] { return write_private_file(folder / "id", id); }).map([&] {
+      return id;
+    });
+  }
+  if (!wanted.empty() && wanted != *remembered) {
+    return fail(Code::kConflict, "{} belongs to helper {}, and cannot be used as {}", folder.string(),
+                *remembered, wanted);
+  }
+  return check_id(*remembered).map([&] { return *remembered; });
+}
+
+// A helper that has drained needs none of its votes.
+Result<> check_migrated(const fs::path& folder, bool has_drained) {
+  if (has_drained) return migrate::remove_old_votes(folder);
+  return migrate::has_old_votes(folder).and_then([&](bool is_old) -> Result<> {
+    if (!is_old) return {};
+    return fail(Code::kConflict,
+                "a helper of an earlier release ended in {} without draining. With all helpers stopped, run "
+                "`tidepool migrate POOL FOLDER...` with the folder of every helper",
+                folder.string());
+  });
+}
+
+}  // namespace
+
+Result<> make_helper_folder(const fs::path& folder) {
+  std::error_code unknown;
+  return fs::is_directory(folder, unknown) ? Result<>() : make_private_folder(folder);
+}
+
+Result<HelperId> claim_helper_folder(const fs::path& folder, const HelperId& wanted, const HelperId& fresh) {
+  if (const Result<> made = make_helper_folder(folder); !made) return fail(made.error());
+  if (const Result<> locked = lock_folder(folder); !locked) return fail(locked.error());
+  Result<HelperId> id = settle_id(folder, wanted, fresh);
+  if (!id) return id;
+  for (const char* journal : {"records", "votes"}) {
+    if (const Result<> made = make_private_folder(folder / journal); !made) return fail(made.error());
+  }
+  const bool has_drained = read_phase(folder).phase == Phase::kDrained;
+  if (const Result<> migrated = check_migrated(folder, has_drained); !migrated) return fail(migrated.error());
+  if (!has_drained) {
+    announce_phase(folder, Phase::kStarting);
+    return id;
+  }
+  // This one is synced. If "drained" came back after a power cut, a folder with blocks would be deleted.
+  return write_private_file(folder / "phase", phase_line(Phase::kStarting)).map([&] { return *id; });
+}
+
+void announce_phase(const fs::path& folder, Phase phase) {
+  // Overwritten in place, in one write: a rename over it would make ext4 flush it.
+  std::ofstream(folder / "phase", std::ios::app).close();
+  std::fstream(folder / "phase", std::ios::in | std::ios::out) << fmt::format("{:<32}", phase_line(phase));
+}
+
+bool announce_headway(const fs::path& folder) {
+  std::error_code error;
+  fs::last_write_time(folder / "phase", fs::file_time_type::clock::now(), error);
+  return !error;
+}
+
+fs::file_time_type last_headway(const fs::path& folder) {
+  std::error_code absent;
+  return fs::last_write_time(folder / "phase", absent);
+}
+
+Result<> remember_failures(const fs::path& folder, FailureSetting setting) {
+  return write_private_file(folder / "failures", fmt::format("{} {}\n", setting.failures, setting.changes));
+}
+
+FailureSetting remembered_failures(const fs::path& folder) {
+  FailureSetting setting;
+  const bool is_whole =
+      static_cast<bool>(std::ifstream(folder / "failures") >> setting.failures >> setting.changes);
+  return is_whole && setting.is_valid() ? setting : FailureSetting();
+}
+
+FolderState inspect_helper_folder(const fs::path& folder) {
+  const std::optional<pid_t> holder = folder_holder(folder);
+  const FolderState written = read_phase(folder);
+  return {holder, !holder || holder == written.pid ? written.phase : Phase::kStarting};
+}
+
+}  // namespace tp::local

@@ -1,0 +1,54 @@
+// A helper's folder.
+//
+//   lock                held by the helper while it runs
+//   id                  whose journals these are
+//   phase               "PID PHASE", for whoever manages the process. Touched as a drain gets on
+//   failures            the last FailureSetting that the helper has heard of, if not the default
+//   records/, votes/    the journals
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+
+#include "common/protocol/admin.hpp"
+#include "common/protocol/failures.hpp"
+
+namespace tp::local {
+
+enum class Phase : uint8_t { kStarting, kServing, kDraining, kDrained };
+
+// With mode 0700. One that is there, such as a mount point, keeps its mode: the journals' folders are
+// private.
+Result<> make_helper_folder(const std::filesystem::path& folder);
+
+// For the helper itself: makes and locks the folder, and returns the id to run under. That is the one which
+// the folder remembers, else `wanted`, else `fresh`. kConflict if it is in use, belongs to another id, or
+// has an earlier release's votes.
+Result<HelperId> claim_helper_folder(const std::filesystem::path& folder, const HelperId& wanted,
+                                     const HelperId& fresh);
+
+// Not synced: losing kDrained only makes the folder be started and drained once more.
+void announce_phase(const std::filesystem::path& folder, Phase phase);
+
+// False if the folder could not be written to.
+bool announce_headway(const std::filesystem::path& folder);
+// When its helper last announced a phase or headway.
+std::filesystem::file_time_type last_headway(const std::filesystem::path& folder);
+
+Result<> remember_failures(const std::filesystem::path& folder, FailureSetting setting);
+// The default if the folder has none that is whole.
+FailureSetting remembered_failures(const std::filesystem::path& folder);
+
+struct FolderState {
+  std::optional<pid_t> pid;  // Of the helper that runs in it.
+  Phase phase = Phase::kStarting;
+
+  // Nothing in the folder is needed any more.
+  [[nodiscard]] bool disposable() const { return !pid && phase == Phase::kDrained; }
+};
+
+FolderState inspect_helper_folder(const std::filesystem::path& folder);
+
+}  // namespace tp::local

@@ -1,0 +1,73 @@
+#include "operator/migrate/old_etcd.hpp"
+
+#include "common/async/inbox.hpp"
+#include "common/async/task.hpp"
+#include "common/net/event_loop.hpp"
+#include "operator/admin/services.hpp"
+
+namespace tp::migrate {
+namespace {
+
+constexpr std::string_view kOldRuns = "pool/runs/";
+constexpr Duration kEtcdPatience = 30s;
+
+void take_in(OldEtcd& found, const KvChange& change) {
+  const ByteSpan value = change.value ? bytes_of(*change.value) : ByteSpan();
+  if (change.key.starts_with(keys::kHelpers)) {
+    // Later fields differ between releases.
+    const auto entry = deserialize<std::tuple<Identity, HelperState>>(value);
+    const bool is_lost = entry && std::get<HelperState>(*entry) == HelperState::kLost;
+    (is_lost ? found.forgotten : found.helpers).insert(change.key.substr(keys::kHelpers.size()));
+  } else if (Result<OldEntry> entry = deserialize<OldEntry>(value);
+             entry && change.key.starts_with(kOldRuns)) {
+    entry->created = change.created;
+    entry->modified = change.modified;
+    const RunId id = entry->declaration.id;
+    found.runs.emplace(id, std::move(*entry));
+  }
+}
+
+}  // namespace
+
+Result<OldEtcd> read_old_etcd(const PoolFile& pool) {
+  if (const Result<> up = check_etcd(pool); !up) return fail(up.error());
+  const std::unique_ptr<EventLoop> loop = EventLoop::create();
+  const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
+  Result<OldEtcd> found = fail(Code::kUnavailable, "cannot read etcd: it does not answer");
+  kv->watch(std::string(keys::kWatched), [&](const KvUpdate& update) {
+    if (!update.reset) return;
+    found = OldEtcd();
+    for (const KvChange& change : update.changes) take_in(*found, change);
+    loop->stop();
+  });
+  const auto give_up = [](EventLoop& waiting) -> Task<> {
+    co_await sleep(waiting, kEtcdPatience);
+    waiting.stop();
+  };
+  Scope scope;
+  scope.spawn(give_up(*loop));
+  loop->run();
+  return found;
+}
+
+Result<> clear_old_etcd(const PoolFile& pool, const OldEtcd& found) {
+  const std::unique_ptr<EventLoop> loop = EventLoop::create();
+  const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
+  Result<> cleared;
+  const auto clear = [&]() -> Task<> {
+    for (auto run = found.runs.begin(); cleared && run != found.runs.end(); ++run) {
+      const std::string folder = layout::run_folder(run->first);
+      const Inbox<Result<KvOutcome>> outcome(*loop);
+      kv->transact({.deletes = {std::string(kOldRuns) + folder, "intents/" + folder}}, outcome.sink());
+      const Result<KvOutcome> done = co_await outcome;
+      if (!done) cleared = fail(done.error().code, "cannot use etcd: {}", done.error().message);
+    }
+    loop->stop();
+  };
+  Scope scope;
+  loop->post([&] { scope.spawn(clear()); });
+  loop->run();
+  return cleared;
+}
+
+}  // namespace tp::migrate

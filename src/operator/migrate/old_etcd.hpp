@@ -1,0 +1,21 @@
+// What an earlier release has left in etcd. These calls block.
+#pragma once
+
+#include <set>
+
+#include "common/pool/pool_file.hpp"
+#include "operator/migrate/old_formats.hpp"
+
+namespace tp::migrate {
+
+struct OldEtcd {
+  std::set<HelperId> helpers;  // That have neither drained nor been forgotten.
+  std::set<HelperId> forgotten;
+  std::map<RunId, OldEntry> runs;
+};
+
+Result<OldEtcd> read_old_etcd(const PoolFile& pool);
+// Removes the entries of those runs, which this release ignores.
+Result<> clear_old_etcd(const PoolFile& pool, const OldEtcd& found);
+
+}  // namespace tp::migrate

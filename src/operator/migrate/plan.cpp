@@ -1,0 +1,119 @@
+#include "operator/migrate/plan.hpp"
+
+#include <fmt/ranges.h>
+
+#include "operator/migrate/store_traces.hpp"
+
+namespace tp::migrate {
+namespace {
+
+class Planner {
+ public:
+  Planner(Store& store, const Request& request, const OldEtcd& etcd)
+      : store_(store), request_(request), etcd_(etcd), missing_(etcd.helpers) {}
+
+  // `name` has the uid that those releases' traces get. `copies` are those of every run of that name.
+  Result<> add(const RunId& name, std::vector<OldCopy> copies) {
+    const Result<RunInfo> info = read_run_info(store_, name.by_name());
+    if (!info && !is_damage(info.error())) return fail(info.error());
+    const bool is_there = info && info->declaration.id == name;
+    // A copy or an entry that does not tell its run's sequence is from before the intact mark.
+    const auto sequence_of = [&](std::optional<uint64_t> told) {
+      return told.value_or(is_there && !info->has_intact_mark ? info->sequence : 0);
+    };
+    std::map<uint64_t, Traces> namesakes;
+    for (OldCopy& copy : copies)
+      namesakes[sequence_of(copy.config.origin.sequence)].copies.push_back(std::move(copy));
+    if (const auto entry = etcd_.runs.find(name); entry != etcd_.runs.end())
+      namesakes[sequence_of(entry->second.sequence)].entry = entry->second;
+    if (is_there) {
+      if (Result<> added = add_stored(*info, std::move(namesakes[info->sequence])); !added) return added;
+      namesakes.erase(info->sequence);
+    }
+    for (const auto& [sequence, traces] : namesakes) {
+      // Most are stale copies of runs that were deleted, which must not hold the others up.
+      Result<Finding> finding = weigh(traces);
+      if (finding && !finding->ledger.votes.empty())
+        plans_.push_back({name, {}, sequence, std::move(*finding)});
+    }
+    return {};
+  }
+
+  Result<std::vector<RunPlan>> finish() {
+    for (const HelperFolder& folder : request_.folders) missing_.erase(folder.id);
+    for (const HelperId& helper : etcd_.forgotten) missing_.erase(helper);
+    if (request_.without_missing || (missing_.empty() && short_of_copies_.empty())) return std::move(plans_);
+    return fail(
+        Code::kConflict,
+        "{}, and may hold saved blocks. Give the folder of every helper. If the others have drained or "
+        "are lost for good, run `tidepool migrate` with --without-missing",
+        missing_.empty()
+            ? fmt::format("the folders with the ledger of {} are missing", fmt::join(short_of_copies_, ", "))
+            : fmt::format("the folders of {} are missing", fmt::join(missing_, ", ")));
+  }
+
+ private:
+  Result<> add_stored(const RunInfo& info, Traces traces) {
+    const RunId& id = info.declaration.id;
+    const auto links = list_numbered(store_, layout::epoch_folder(id));
+    if (!links) return fail(links.error());
+    if (!links->empty()) return check_none_was_left_out(id, traces.copies);
+    const Result<bool> closed = has_file(store_, layout::closed(id));
+    if (!closed || *closed) return closed.map([](bool /*closed*/) {});
+    Result<StoreTraces> stored = read_store_traces(store_, info, request_.name);
+    if (!stored) return fail(stored.error());
+    traces.store = std::move(*stored);
+    Result<Finding> finding = weigh(traces);
+    if (!finding) return fail(finding.error().code, "{}: {}", to_string(id), finding.error().message);
+    if (finding->kind == Finding::Kind::kForeign) return {};
+    missing_.insert(finding->members.begin(), finding->members.end());
+    if (finding->lacks_copies) short_of_copies_.push_back(to_string(id));
+    const std::optional<OldEntry>& entry = traces.entry;
+    const bool is_closing = entry && entry->closed && entry->ledger.generation + 1 >= finding->generation;
+    plans_.push_back({id, info, info.sequence, std::move(*finding), is_closing});
+    return {};
+  }
+
+  // The run has an epoch already, and may have gone on.
+  Result<> check_none_was_left_out(const RunId& run, const std::vector<OldCopy>& copies) {
+    if (copies.empty()) return {};
+    const Result<std::optional<std::set<HelperId>>> sources = read_sources(store_, run);
+    const Result<StepIndex> published =
+        sources.and_then([&](const auto&) { return count_published(store_, run); });
+    if (!published) return fail(published.error());
+    for (const OldCopy& copy : copies) {
+      const std::vector<Vote>& votes = copy.state.votes;
+      if (!*sources || (*sources)->contains(copy.helper) || votes.empty() || votes.back().step < *published)
+        continue;
+      return fail(
+          Code::kConflict,
+          "{} was migrated without the folder of {}, which has votes for its unpublished steps. They can "
+          "no longer count: delete `votes` in that folder, and send those steps again",
+          to_string(run), copy.helper);
+    }
+    return {};
+  }
+
+  Store& store_;
+  const Request& request_;
+  const OldEtcd& etcd_;
+  std::set<HelperId> missing_;
+  std::vector<std::string> short_of_copies_;
+  std::vector<RunPlan> plans_;
+};
+
+}  // namespace
+
+Result<std::vector<RunPlan>> plan_migration(Store& store, const Request& request, const OldEtcd& etcd,
+                                            OldCopies copies) {
+  const Result<std::vector<RunId>> stored = list_run_folders(store);
+  if (!stored) return fail(stored.error());
+  for (const RunId& run : *stored) copies.try_emplace({run.name, run.run, uid_of_earlier_run(run)});
+  Planner planner(store, request, etcd);
+  for (auto& [name, found] : copies) {
+    if (const Result<> added = planner.add(name, std::move(found)); !added) return fail(added.error());
+  }
+  return planner.finish();
+}
+
+}  // namespace tp::migrate

@@ -1,0 +1,24 @@
+// Reads what earlier releases wrote into the store about a run's ledger. These calls block.
+#pragma once
+
+#include "operator/migrate/traces.hpp"
+
+namespace tp::migrate {
+
+// Of every simulation in the store, by name.
+Result<std::vector<RunId>> list_run_folders(Store& store);
+
+// A damaged snapshot counts as empty, and a damaged record as absent.
+Result<StoreTraces> read_store_traces(Store& store, const RunInfo& run, const PoolName& pool);
+
+// Keeps the ledger of a run that is not in the store where read_store_traces() finds it, once the run is
+// back. The sequence is 0 if it is not known.
+Result<> put_aside(Store& store, const RunId& run, uint64_t sequence, const StoredSnapshot& ledger);
+
+// Notes whose folders the run's migration has read, so that a repeat can be told from a folder that was left
+// out.
+Result<> note_sources(Store& store, const RunId& run, const std::set<HelperId>& helpers);
+// Nothing if the run needed no migration.
+Result<std::optional<std::set<HelperId>>> read_sources(Store& store, const RunId& run);
+
+}  // namespace tp::migrate

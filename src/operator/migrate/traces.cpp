@@ -1,0 +1,39 @@
+#include "operator/migrate/traces.hpp"
+
+namespace tp::migrate {
+
+LedgerState state_of(const StoredSnapshot& stored) {
+  MergedLedger ledger = from_snapshot(stored.snapshot);
+  LedgerState state{.published = ledger.published, .votes = std::move(ledger.votes)};
+  state.visits = std::move(ledger.visits);
+  state.last = ledger.last;
+  return state;
+}
+
+Result<Finding> weigh(const Traces& traces) {
+  const StoreTraces& store = traces.store;
+  std::vector<const OldMembers*> configs;
+  if (traces.entry) configs.push_back(&traces.entry->ledger);
+  for (const OldRecord& record : store.records) configs.push_back(&record.config);
+  bool is_counted = store.is_counted || std::ranges::any_of(configs, &OldMembers::is_counted);
+  for (const OldCopy& copy : traces.copies) {
+    configs.push_back(&copy.config);
+    is_counted |= copy.won && copy.config.is_counted();
+  }
+  Result<Finding> finding = is_counted ? weigh_counted(traces) : weigh_uncounted(traces);
+  if (!finding) return finding;
+  finding->snapshot = store.newest.generation;
+  finding->generation = std::max(store.newest.generation, store.aside ? store.aside->generation : 0);
+  for (const OldMembers* config : configs)
+    finding->generation = std::max(finding->generation, config->generation);
+  MergedLedger& ledger = finding->ledger;
+  ledger.published = std::max(ledger.published, store.published);
+  std::erase_if(ledger.votes, [&](const Vote& vote) { return vote.step < ledger.published; });
+  for (Vote& vote : ledger.votes) {
+    vote.ballot = kDecided;
+    vote.synced = true;
+  }
+  return finding;
+}
+
+}  // namespace tp::migrate

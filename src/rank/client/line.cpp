@@ -1,0 +1,91 @@
+#include "rank/client/line.hpp"
+
+namespace tp {
+
+Line::Line(Loop& loop, Network& pool, Seeds seeds, std::optional<SharedUplink> shared)
+    : loop_(loop), pool_(pool), seeds_(std::move(seeds)), shared_(std::move(shared)) {
+  if (!shared_) return;
+  shared_rpc_ = std::make_unique<Rpc>(loop_, *shared_->network);
+  listen_to(*shared_rpc_);
+}
+
+void Line::listen_to(Rpc& rpc) {
+  rpc.serve<Fetch>(Access::kAnyKey,
+                   [this](const Fetch& fetch, const Caller& /*caller*/) { on_fetch(fetch); });
+  rpc.serve<Shrink>(Access::kAnyKey,
+                    [this](const Shrink& shrink, const Caller& /*caller*/) { on_shrink(shrink); });
+  rpc.serve<Beat>(Access::kAnyKey, [this, &rpc](const Beat& beat, const Caller& caller) {
+    if (beat.wants_answer) rpc.tell(caller.link(), Awake{});
+    on_beat(beat);
+  });
+}
+
+// An uplink that worked and has died is started again at once. One that never answered is left for a while.
+bool Line::falls_back() {
+  if (shared_link_ != 0 && !shared_rpc_->is_open(shared_link_)) {
+    if (!has_answered_) private_until_ = loop_.now() + kMemory;
+    shared_link_ = 0;
+    is_first_link_ = false;
+  }
+  return shared_ && loop_.now() < private_until_;
+}
+
+Line::End Line::connect() {
+  const bool is_private = !shared_ || falls_back();
+  if (is_private && !private_) {
+    private_ = std::make_unique<Private>(loop_, pool_, seeds_);
+    listen_to(private_->rpc);
+  } else if (!is_private && shared_link_ == 0) {
+    shared_->start();
+    shared_link_ = shared_rpc_->open(shared_->address);
+    attached_.clear();
+    has_answered_ = false;
+  }
+  return is_private ? End{&private_->rpc, private_->link} : End{shared_rpc_.get(), shared_link_};
+}
+
+Line::End Line::attach(const Declaration& run) {
+  const End end = connect();
+  if ((end.rpc == shared_rpc_.get() ? attached_ : private_->attached).insert(run.id).second)
+    end.rpc->tell(end.link, Attach{run});
+  return end;
+}
+
+void Line::return_buffers() const {
+  if (shared_link_ != 0) shared_->network->copy_backlog(shared_link_);
+}
+
+std::shared_ptr<void> Line::watched_call() {
+  if (calls_.use_count() == 1) waits_since_ = loop_.now();
+  if (!std::exchange(watching_, true)) scope_.spawn(watch());
+  return calls_;
+}
+
+// How much longer the shared uplink may be silent.
+Duration Line::patience_left() const {
+  const Duration limit = is_first_link_ && !has_answered_ ? kIdleTime : kMostLate;  // It may be starting.
+  if (calls_.use_count() == 1 || !shared_rpc_->is_open(shared_link_)) return limit;
+  return limit - std::min(shared_rpc_->silence(shared_link_), loop_.now() - waits_since_);
+}
+
+// It looks twice, so a rank that was itself held up does not blame the uplink.
+Task<> Line::watch() {
+  int excuses = 0;
+  for (Duration left = kMostLate - kLongestHold; left > 0ms;) {
+    co_await sleep(loop_, left);
+    if (patience_left() <= kLongestHold) co_await sleep(loop_, kLongestHold);
+    // Where it only lacks CPU, an uplink for each rank would leave even less. But it may never get enough.
+    if (patience_left() > 0ms) {
+      excuses = 0;
+    } else if (++excuses <= kAnswerBy / kMostLate && shared_->is_runnable()) {
+      waits_since_ = loop_.now();
+    } else {
+      has_answered_ = false;
+      shared_rpc_->close(shared_link_);
+    }
+    left = calls_.use_count() == 1 ? 0ms : std::max(patience_left() - kLongestHold, kRetryPause);
+  }
+  watching_ = false;
+}
+
+}  // namespace tp

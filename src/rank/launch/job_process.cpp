@@ -1,0 +1,108 @@
+#include "rank/launch/job_process.hpp"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <fstream>
+#include <utility>
+
+namespace tp {
+namespace {
+
+// It has these signals blocked.
+tl::expected<pid_t, std::error_code> start_in_group(std::vector<std::string> command, const sigset_t& blocked,
+                                                    int input = -1) {
+  std::vector<char*> words(command.size() + 1);
+  std::ranges::transform(command, words.begin(), [](std::string& word) { return word.data(); });
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigmask(&attributes, &blocked);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  if (input >= 0) posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
+  pid_t child = 0;
+  const int error = posix_spawnp(&child, words[0], &actions, &attributes, words.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  posix_spawnattr_destroy(&attributes);
+  if (error != 0) return tl::unexpected(std::error_code(error, std::generic_category()));
+  return child;
+}
+
+// Nothing in a signal says whether it was sent to a process or to its group. So an idle process stands in the
+// group with every signal blocked, and what is pending there was sent to all. Linux signals a group from its
+// newest process to its oldest.
+class Bystander {
+ public:
+  Bystander() {
+    if (pipe2(pipe_.data(), O_CLOEXEC) == 0) pid_ = start();
+  }
+  Bystander(const Bystander&) = delete;
+  ~Bystander() {
+    dismiss(pid_);
+    for (const int end : pipe_) close(end);
+  }
+
+  // True once for each time that the group has had it.
+  bool got(int signal) {
+    dismiss(std::exchange(pid_, start()));  // Only its end clears what is pending.
+    const uint64_t bit = uint64_t{1} << (signal - 1);
+    return (std::exchange(pending_, pending_ & ~bit) & bit) != 0;
+  }
+
+ private:
+  // It ends with this process, whose pipe it reads. 0 if it cannot start, and every signal is then passed on.
+  [[nodiscard]] pid_t start() const {
+    sigset_t all;
+    sigfillset(&all);
+    return pipe_[0] < 0 ? 0 : start_in_group({"/bin/cat"}, all, pipe_[0]).value_or(0);
+  }
+
+  void dismiss(pid_t pid) {
+    if (pid == 0) return;
+    constexpr std::string_view kField = "ShdPnd:";
+    std::ifstream status(fmt::format("/proc/{}/status", pid));
+    for (std::string line; std::getline(status, line);) {
+      if (line.starts_with(kField)) pending_ |= std::stoull(line.substr(kField.size()), nullptr, 16);
+    }
+    kill(pid, SIGKILL);
+    waitpid(pid, nullptr, 0);
+  }
+
+  std::array<int, 2> pipe_{-1, -1};
+  pid_t pid_ = 0;
+  uint64_t pending_ = 0;
+};
+
+}  // namespace
+
+tl::expected<int, std::error_code> run_to_end(std::vector<std::string> command) {
+  sigset_t awaited;
+  sigset_t before;
+  sigemptyset(&awaited);
+  for (const int each : {SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU})
+    sigaddset(&awaited, each);
+  std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, no status would be kept.
+  pthread_sigmask(SIG_BLOCK, &awaited, &before);
+  auto child = start_in_group(command, before);
+  if (!child && child.error() == std::errc::executable_format_error) {
+    command.insert(command.begin(), {"/bin/sh", "-c", R"(exec "$@")", "tidepool run"});
+    child = start_in_group(command, before);
+  }
+  Bystander bystander;  // After the job, so that it has had no signal which the job has missed.
+  int status = 0;
+  while (child && waitpid(*child, &status, WNOHANG) == 0) {
+    const int signal = sigwaitinfo(&awaited, nullptr);
+    if (signal > 0 && signal != SIGCHLD && (!bystander.got(signal) || getpgid(*child) != getpgrp()))
+      kill(*child, signal);
+  }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return child.map([&](pid_t /*ended*/) { return status; });
+}
+
+}  // namespace tp

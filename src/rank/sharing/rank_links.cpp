@@ -1,0 +1,77 @@
+#include "rank/sharing/rank_links.hpp"
+
+#include <dlfcn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "common/base/spawn.hpp"
+#include "common/env/wire_version.hpp"
+#include "common/net/local_socket.hpp"
+
+namespace tp {
+namespace {
+
+// Binding the name elects the rank that starts the uplink. Others' links wait in the socket meanwhile, and
+// fail if the start does.
+void start_unless_running(const Address& address, const std::vector<std::string>& command, Workers& workers) {
+  const int listening = net::listen_local(address);
+  if (listening < 0) return;
+  const std::shared_ptr<void> closer(nullptr, [listening](void* /*nothing*/) { ::close(listening); });
+  const auto start = [command, listening, closer] {
+    const auto child = spawn_child(command, {.quiet = true, .channel = listening});
+    if (child) TEMP_FAILURE_RETRY(::waitpid(*child, nullptr, 0));
+  };
+  workers.run(Lane::kControl, start, [] {});
+}
+
+// `known` is the process that last listened there.
+bool is_runnable(const Address& address, pid_t& known) {
+  const auto wants_a_core = [&] {
+    std::string stat;
+    std::getline(std::ifstream(fmt::format("/proc/{}/stat", known)), stat);
+    return known != ::getpid() && stat.find(") R ") != std::string::npos;
+  };
+  if (wants_a_core()) return true;
+  const int probe = net::connect_local(address);
+  if (probe < 0) return false;
+  known = net::peer_process(probe).value_or(0);
+  ::close(probe);
+  return wants_a_core();
+}
+
+}  // namespace
+
+std::vector<std::string> uplink_beside_library() {
+  Dl_info library{};
+  ::dladdr(reinterpret_cast<const void*>(&uplink_beside_library), &library);
+  std::error_code ignored;  // The rank then finds no program, and uses an uplink of its own.
+  return {std::filesystem::canonical(library.dli_fname, ignored).replace_filename("tidepool-uplink")};
+}
+
+// Off the loop, since the file may be on a slow shared file system.
+Seeds seeds_of(const PoolFile& pool, const std::filesystem::path& path, Workers& workers) {
+  return {pool.seeds, [path, &workers](std::function<void(std::vector<Address>)> done) {
+            const auto seeds = std::make_shared<std::vector<Address>>();
+            const auto read = [seeds, path] { *seeds = read_pool_file(path).value_or(PoolFile{}).seeds; };
+            workers.run(Lane::kControl, read, [seeds, done = std::move(done)] { done(*seeds); });
+          }};
+}
+
+RankLinks::RankLinks(EventLoop& loop, Workers& workers, const std::filesystem::path& path,
+                     const PoolFile& pool, const std::optional<Sharing>& sharing)
+    : to_helpers_(loop.client_network(pool.credentials)) {
+  if (!sharing) return;
+  to_uplink_ = loop.client_network({"", pool.credentials.key});
+  const std::string detail = serialize(std::tuple(::geteuid(), sharing->job, pool_file_path(path).string()));
+  const Address address =
+      fmt::format("@tidepool-uplink-{}-{:.32}", kWireVersion, derive_pool_id(pool.credentials.key, detail));
+  std::vector<std::string> command = sharing->command;
+  command.push_back(path);
+  shared_ = {to_uplink_.get(), address,
+             [address, command, &workers] { start_unless_running(address, command, workers); },
+             [address, known = pid_t{0}]() mutable { return is_runnable(address, known); }};
+}
+
+}  // namespace tp

@@ -1,0 +1,103 @@
+// Prepares or commits, in batches. A block never waits for a batch to fill: a batch is whatever came while
+// the calls before it were out.
+#pragma once
+
+#include <set>
+
+#include "rank/uplink/pool_calls.hpp"
+
+namespace tp {
+
+template <class Request>
+class Batches {
+ public:
+  using Outcome = Result<typename Request::Outcome>;
+
+  Batches(Loop& loop, PoolCalls& calls) : loop_(loop), calls_(calls) {}
+
+  // One try, of up to kMemory once its batch has left.
+  Inbox<Outcome> ask(const RunShape& run, StepIndex step, typename Request::Block block) {
+    const Inbox<Outcome> outcome(loop_);
+    Lane& lane = lanes_[{run.id, step}];
+    lane.waiting.push_back({std::move(block), outcome});
+    if (lane.callers < kCopies && !lane.gathering) scope_.spawn(run_caller(run, step, lane));
+    return outcome;
+  }
+
+ private:
+  // A batch that is stuck must not keep the next ones waiting. They may go to the same helper, and a commit
+  // has no time to wait for it twice.
+  static constexpr Duration kLongestTurn = std::same_as<Request, CommitBlocks> ? kLeastLate : kMostLate;
+
+  struct Item {
+    typename Request::Block block;
+    Inbox<Outcome> outcome;
+  };
+  struct Lane {
+    std::list<Item> waiting;
+    size_t callers = 0;
+    bool gathering = false;
+  };
+
+  Task<> run_caller(RunShape run, StepIndex step, Lane& lane) {
+    ++lane.callers;
+    lane.gathering = true;
+    co_await sleep(loop_, 0ms);  // For the blocks that this turn of the loop brings.
+    lane.gathering = false;
+    while (!lane.waiting.empty()) {
+      Request request{.step = {run.id, step}};
+      const std::vector<Inbox<Outcome>> outcomes = take_batch(lane, request);
+      const Bell answered(loop_);
+      scope_.spawn(send(run, serialize(request), outcomes, answered));
+      co_await answered.within(kLongestTurn);
+    }
+    if (--lane.callers == 0) lanes_.erase({run.id, step});
+  }
+
+  Task<> send(RunShape run, std::string request, std::vector<Inbox<Outcome>> outcomes, Bell answered) {
+    const Address last = loop_.now() < shunned_until_ ? shunned_ : Address();
+    const Question question{run, Request::kType, std::move(request), loop_.now() + kMemory, true, {}, last};
+    const Result<PoolCalls::Answer> answer = co_await calls_.ask(question);
+    hand_out(answer, outcomes);
+    answered.ring();
+  }
+
+  static std::vector<Inbox<Outcome>> take_batch(Lane& lane, Request& request) {
+    std::vector<Inbox<Outcome>> outcomes;
+    std::set<Slot> slots;
+    for (auto next = lane.waiting.begin(); next != lane.waiting.end() && slots.size() < kMaxBatchBlocks;) {
+      const auto item = next++;
+      if (!slots.insert(item->block.key.slot).second) continue;
+      request.blocks.push_back(std::move(item->block));
+      outcomes.push_back(item->outcome);
+      lane.waiting.erase(item);
+    }
+    return outcomes;
+  }
+
+  void hand_out(const Result<PoolCalls::Answer>& answer, const std::vector<Inbox<Outcome>>& outcomes) {
+    auto reply = answer.and_then(
+        [](const PoolCalls::Answer& got) { return deserialize<typename Request::Reply>(got.reply.span()); });
+    if (reply && reply->blocks.size() != outcomes.size())
+      reply = fail(Code::kCorrupt, "a helper's answer is malformed");
+    for (size_t i = 0; i < outcomes.size(); ++i)
+      outcomes[i].push(reply ? reply->blocks[i].result() : Outcome(fail(reply.error())));
+    if (!reply) return;
+    if (std::ranges::any_of(reply->blocks, [](const auto& block) { return block.error == Code::kTimeout; })) {
+      shunned_ = answer->from;
+      shunned_until_ = loop_.now() + kIdleTime;
+    }
+    calls_.heard_of_view(reply->view, answer->from);
+    if (reply->members_view > reply->view)
+      calls_.heard_of_view(reply->members_view, calls_.besides(answer->from));
+  }
+
+  Loop& loop_;
+  PoolCalls& calls_;
+  std::map<StepName, Lane> lanes_;
+  Address shunned_;  // It has left some blocks undecided, and another helper may do better.
+  Instant shunned_until_;
+  Scope scope_;
+};
+
+}  // namespace tp

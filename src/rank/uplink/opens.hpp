@@ -1,0 +1,28 @@
+// Opens runs in the pool. Ranks that ask at the same time, with the same declaration, share one call.
+#pragma once
+
+#include "rank/uplink/messages.hpp"
+#include "rank/uplink/pool_calls.hpp"
+
+namespace tp {
+
+class Opens {
+ public:
+  Opens(Loop& loop, PoolCalls& calls) : loop_(loop), calls_(calls) {}
+
+  // Retries until the timeout, unless the pool refuses the run for good.
+  Task<Result<Joined>> open(std::shared_ptr<const Declaration> declaration, Duration timeout);
+  // For a run that a helper no longer knows. Nobody waits for it.
+  void reopen(const Declaration& declaration) { share_call(declaration, kMemory); }
+
+ private:
+  Inbox<Result<Joined>> share_call(const Declaration& declaration, Duration timeout);
+  Task<> call(Declaration declaration, Duration timeout);
+
+  Loop& loop_;
+  PoolCalls& calls_;
+  std::map<std::string, std::vector<Inbox<Result<Joined>>>> waiting_;  // By declaration.
+  Scope scope_;
+};
+
+}  // namespace tp

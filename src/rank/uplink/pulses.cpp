@@ -1,0 +1,103 @@
+#include "rank/uplink/pulses.hpp"
+
+#include "common/protocol/tuning.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kLooksForACause = 10;
+
+// A block that is tried again and again passes through other states, which are not why it waits.
+std::string commonest(const std::deque<std::string>& causes) {
+  const auto count = [&](const std::string& cause) { return std::ranges::count(causes, cause); };
+  return *std::ranges::max_element(causes, {}, count);
+}
+
+bool is_waiting(const RunWait& wait) { return wait.waited_ms > 0; }
+
+}  // namespace
+
+Pulses::Pulses(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Hooks hooks)
+    : loop_(loop),
+      rpc_(rpc),
+      peers_(peers),
+      routes_(routes),
+      hooks_(std::move(hooks)),
+      pulse_{.sender = loop.random()},
+      changed_(loop) {
+  scope_.spawn(keep_telling());
+}
+
+// Closing the links would say the same, but a child that this process has forked keeps them open.
+Pulses::~Pulses() {
+  for (const auto& [helper, told] : told_) rpc_.tell(told.link, Pulse{pulse_.sender, pulse_.serial + 1, {}});
+}
+
+void Pulses::look() {
+  take_waits();
+  if (has_news_) changed_.ring();
+}
+
+void Pulses::take_waits() {
+  std::vector<RunWait> waits = hooks_.waits();
+  if (waits.size() > Pulse::kMostRuns) {
+    std::ranges::stable_partition(waits, is_waiting);
+    waits.resize(Pulse::kMostRuns);
+  }
+  std::map<RunId, std::deque<std::string>> before = std::exchange(causes_, {});
+  for (RunWait& wait : waits) {
+    if (wait.waited_ms * 1ms < kLeastWait) {
+      wait = {std::move(wait.run), 0, {}};
+      continue;
+    }
+    std::deque<std::string>& causes = causes_[wait.run] = std::move(before[wait.run]);
+    causes.push_back(std::move(wait.cause));
+    if (causes.size() > kLooksForACause) causes.pop_front();
+    wait.cause = commonest(causes);
+  }
+  const auto gist = [](const RunWait& wait) { return std::pair(wait.run, is_waiting(wait)); };
+  has_news_ = has_news_ || !std::ranges::equal(waits, pulse_.runs, {}, gist, gist);
+  pulse_.runs = std::move(waits);
+}
+
+Task<> Pulses::keep_telling() {
+  for (;;) {
+    take_waits();
+    const Instant now = loop_.now();
+    if (std::exchange(has_news_, false) || !pulse_.runs.empty()) {
+      if (const Address to = choose_helper(); !to.empty()) {
+        const Told told = told_[to] = {peers_.link(to), ++pulse_.serial};
+        rpc_.call(told.link, pulse_, {.patience = kMemory},
+                  [this, alive = std::weak_ptr(alive_), to, told](const Result<NoReply>& answer) {
+                    if (answer && !alive.expired()) on_answer(to, told.serial);
+                  });
+      }
+    }
+    co_await changed_.until(now + kLeastWait);
+    if (!has_news_ && causes_.empty() && answered_ == pulse_.serial)
+      co_await changed_.until(now + kPulsePeriod);
+  }
+}
+
+Address Pulses::choose_helper() {
+  if (tried_.empty() && routes_.is_in_view(home_)) return tried_.emplace_back(home_);
+  const Address next = routes_.for_call(hooks_.some_run(), 0, tried_, loop_.now());
+  if (!next.empty()) return tried_.emplace_back(next);
+  hooks_.on_no_helper();
+  tried_.clear();
+  return routes_.is_in_view(home_) ? tried_.emplace_back(home_) : Address();
+}
+
+void Pulses::on_answer(const Address& from, uint64_t serial) {
+  if (serial < answered_) return;
+  answered_ = serial;
+  home_ = from;
+  tried_.clear();
+  std::erase_if(told_, [&](const auto& other) {
+    const auto& [link, last] = other.second;
+    if (last < serial) rpc_.tell(link, Pulse{pulse_.sender, last, {}});
+    return last < serial;
+  });
+}
+
+}  // namespace tp

@@ -1,0 +1,320 @@
+#include "rank/uplink/uplink.hpp"
+
+#include "common/format/stripe.hpp"
+
+namespace tp {
+namespace {
+
+constexpr const char* kLedgerIsAsked = "the run's ledger has not answered yet";
+
+RunShape shape_of(const Declaration& declaration) { return {declaration.id, declaration.slot_count()}; }
+
+Error unattached() { return {Code::kInvalid, "the run is not attached to this uplink"}; }
+
+}  // namespace
+
+Uplink::Submitted::Submitted(Uplink& owner, Waitlist::Block waiting, Caller from)
+    : uplink(owner), block(std::move(waiting)), caller(std::move(from)) {
+  uplink.by_age_[{block.run.id, block.since, block.serial}] = this;
+}
+
+Uplink::Submitted::~Submitted() {
+  uplink.by_age_.erase({block.run.id, block.since, block.serial});
+  uplink.waitlist_.remove(block);
+}
+
+Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t least_striped_bytes)
+    : loop_(loop),
+      to_ranks_(loop, ranks),
+      to_pool_(loop, pool),
+      routes_(loop.random()),
+      calls_(loop, to_pool_, peers_, routes_, std::move(seeds)),
+      placer_(loop, to_pool_, peers_, routes_,
+              {.on_room = [this] { room_.ring(); },
+               .on_view = std::bind_front(&PoolCalls::heard_of_view, &calls_),
+               .on_failure = std::bind_front(&PoolCalls::doubt_view, &calls_),
+               .on_unknown_run = std::bind_front(&Uplink::reopen, this),
+               .on_dark = std::bind_front(&PoolCalls::note_dark, &calls_)}),
+      waitlist_(loop, placer_, least_striped_bytes),
+      prepares_(loop, calls_),
+      commits_(loop, calls_),
+      pulses_(loop, to_pool_, peers_, routes_,
+              {.waits = std::bind_front(&Uplink::waits, this),
+               .some_run = std::bind_front(&Uplink::some_run, this),
+               .on_no_helper = std::bind_front(&PoolCalls::doubt_view, &calls_)}) {
+  calls_.on_view = [this] {
+    placer_.note_view();
+    waitlist_.note_view();
+    room_.ring();
+  };
+  waitlist_.lacks_a_rank = std::bind_front(&Uplink::lacks_a_rank, this);
+  calls_.on_unknown_run = std::bind_front(&Uplink::reopen, this);
+  // Another key may be a stranger's, who has the addresses while the pool restarts. An upgrade is for good.
+  calls_.on_denied = [this, &pool](const Error& why) {
+    if (!pool.strangers().empty()) refuse_all(why);
+  };
+  to_ranks_.serve<Attach>(Access::kAnyKey, std::bind_front(&Uplink::on_attach, this));
+  to_ranks_.serve<Submit>(Access::kAnyKey, std::bind_front(&Uplink::on_submit, this));
+  to_ranks_.serve<Supply>(Access::kAnyKey, std::bind_front(&Uplink::on_supply, this));
+  to_ranks_.serve<Withdraw>(Access::kAnyKey, std::bind_front(&Uplink::on_withdraw, this));
+  to_ranks_.serve<Awake>(Access::kAnyKey, std::bind_front(&Uplink::on_awake, this));
+  to_ranks_.serve<Keep>(Access::kAnyKey, std::bind_front(&Uplink::on_keep, this));
+  serve<Commit>(&Uplink::commit);
+  serve<Join>(&Uplink::join);
+  serve<Forward>(&Uplink::forward);
+  to_ranks_.on_link_lost([this](LinkId link) {
+    ranks_.erase(link);
+    room_.ring();
+  });
+  scope_.spawn(beat());
+  scope_.spawn(pump());
+  scope_.spawn(keep_runs_open(loop_, calls_, std::bind_front(&Uplink::runs_in_use, this), run_taken_over_));
+}
+
+template <class Request, class Start>
+void Uplink::serve(Start start) {
+  to_ranks_.serve<Request>(Access::kAnyKey, [this, start](Request request, const Caller& caller) {
+    scope_.spawn(answer((this->*start)(std::move(request), caller.link()), caller));
+  });
+}
+
+template <class Reply>
+Task<> Uplink::answer(Task<Result<Reply>> work, Caller caller) {
+  ++ranks_[caller.link()].other_calls;
+  called_.ring();
+  const Result<Reply> reply = co_await work;
+  if (const auto rank = ranks_.find(caller.link()); rank != ranks_.end()) --rank->second.other_calls;
+  caller.reply(reply);
+}
+
+void Uplink::on_attach(Attach request, const Caller& caller) {
+  Result<Declaration> declaration = normalize(std::move(request.declaration));
+  if (!declaration) return;
+  ranks_[caller.link()].recent.note_use(declaration->id);
+  DeclarationRef& run = ranks_[caller.link()].runs[declaration->id];
+  run = std::make_shared<const Declaration>(std::move(*declaration));
+  pulses_.look();
+}
+
+// If another uplink has kept the rank's runs so far, the pool has not heard of them for a while.
+void Uplink::on_keep(const Keep& request, const Caller& caller) {
+  RecentRuns& recent = ranks_[caller.link()].recent;
+  const std::vector<RunId> before = recent.runs();
+  for (const RunId& run : request.runs) recent.note_use(run);
+  if (!std::ranges::is_permutation(before, recent.runs())) run_taken_over_.ring();
+  caller.reply(NoReply{});
+}
+
+Uplink::DeclarationRef Uplink::attached(LinkId link, const RunId& run) const {
+  const auto rank = ranks_.find(link);
+  if (rank == ranks_.end()) return nullptr;
+  const auto declaration = rank->second.runs.find(run);
+  return declaration == rank->second.runs.end() ? nullptr : declaration->second;
+}
+
+// Ranks that are too few to fill a stripe would save less by it than its further sync costs.
+bool Uplink::lacks_a_rank(const RunId& run, StepIndex step) const {
+  const auto is_its = [&](const auto& item) { return item.second.runs.contains(run); };
+  if (std::cmp_less(std::ranges::count_if(ranks_, is_its), kMaxStripeRecords)) return false;
+  return std::ranges::any_of(ranks_, [&](const auto& item) {
+    const Rank& rank = item.second;
+    const auto last = rank.last_steps.find(run);
+    return last == rank.last_steps.end() ? is_its(item) : last->second < step;
+  });
+}
+
+void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer& payload) {
+  const DeclarationRef run = attached(caller.link(), request.step.run);
+  if (!run) return caller.refuse(unattached());
+  // Here, so that a piece is never refused whole for one rank's sake.
+  const Result<> fits = run->check_block(request.step.step, request.block.slot, request.block.box);
+  if (!fits) return caller.refuse(fits.error());
+  ranks_.at(caller.link()).recent.note_use(run->id);
+  ranks_.at(caller.link()).last_steps[run->id] = request.step.step;
+  Waitlist::Block block{
+      .run = shape_of(*run),
+      .step = request.step.step,
+      .raw = request.block,
+      .is_raw = request.is_raw,
+      .size = request.bytes,
+      .since = loop_.now() - request.waited_ms * 1ms,
+      .serial = ++last_serial_,
+      .rank = caller.link(),
+      .fetch = [this, link = caller.link(), ticket = request.ticket] { to_ranks_.tell(link, Fetch{ticket}); },
+      .shrink = [this, link = caller.link(),
+                 ticket = request.ticket] { to_ranks_.tell(link, Shrink{ticket}); },
+      .heard = loop_.now()};
+  const auto [place, is_new] =
+      ranks_.at(caller.link()).blocks.try_emplace(request.ticket, *this, std::move(block), caller);
+  if (!is_new) return caller.refuse({Code::kInvalid, "the ticket is in use"});
+  Submitted& submitted = place->second;
+  submitted.scope.spawn(stage(submitted, request.ticket));
+  waitlist_.supply(submitted.block, payload);
+  room_.ring();
+  called_.ring();
+}
+
+void Uplink::on_supply(const Supply& request, const Caller& caller, const Buffer& payload) {
+  const auto rank = ranks_.find(caller.link());
+  if (rank == ranks_.end()) return;
+  const auto submitted = rank->second.blocks.find(request.ticket);
+  if (submitted != rank->second.blocks.end()) waitlist_.supply(submitted->second.block, payload);
+  room_.ring();
+}
+
+void Uplink::on_withdraw(const Withdraw& request, const Caller& caller) {
+  const auto rank = ranks_.find(caller.link());
+  if (rank == ranks_.end()) return;
+  const auto withdrawn = rank->second.blocks.extract(request.ticket);
+  if (withdrawn) withdrawn.mapped().caller.refuse({Code::kUnavailable, "the block was withdrawn"});
+  room_.ring();
+}
+
+void Uplink::on_awake(const Awake& /*notice*/, const Caller& caller) {
+  const auto rank = ranks_.find(caller.link());
+  if (rank == ranks_.end()) return;
+  for (auto& [ticket, submitted] : rank->second.blocks) submitted.block.heard = loop_.now();
+  room_.ring();
+}
+
+Task<> Uplink::stage(Submitted& submitted, uint64_t ticket) {
+  const Result<Staged> staged = co_await place_and_prepare(submitted);
+  submitted.caller.reply(staged);
+  // A task must not destroy its own scope.
+  const auto forget = [](Uplink& uplink, LinkId link, uint64_t ticket) -> Task<> {
+    const Bell later(uplink.loop_);
+    uplink.loop_.post([later] { later.ring(); });
+    co_await later;
+    if (const auto rank = uplink.ranks_.find(link); rank != uplink.ranks_.end())
+      rank->second.blocks.erase(ticket);
+  };
+  scope_.spawn(forget(*this, submitted.caller.link(), ticket));
+}
+
+Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
+  Waitlist::Block& block = submitted.block;
+  for (;; room_.ring()) {
+    submitted.ledger_trouble.clear();
+    const Inbox<Result<Receipts>> placing = waitlist_.add(block);
+    const Result<Receipts> receipts = co_await placing;
+    room_.ring();  // A stripe has let go of its bytes.
+    if (!receipts) co_return fail(receipts.error());
+    const Instant placed = loop_.now();
+    const PrepareBlocks::Block claim{{block.raw.slot, block.raw.digest}, *receipts};
+    submitted.ledger_trouble = kLedgerIsAsked;
+    for (;;) {
+      const Duration age = loop_.now() - placed;
+      const Inbox<Result<Staged>> preparing = prepares_.ask(block.run, block.step, claim);
+      Result<Staged> staged = co_await preparing;
+      if (staged) staged->prepare_ms = as_ms(loop_.now() - placed - age);
+      if (staged && staged->binding && age > kStagedLasts) break;  // Its holders may have gone since.
+      if (!staged && staged.error().code == Code::kNotFound) {
+        routes_.note_failures(receipts->size());
+        break;
+      }
+      if (staged || is_final(staged.error())) co_return staged;
+      submitted.ledger_trouble = staged.error().message;
+      co_await sleep(loop_, jittered(loop_, std::clamp(age / kLateFactor, kRetryPause, kMostLate)));
+    }
+  }
+}
+
+Task<Result<Saved>> Uplink::commit(Commit request, LinkId link) {
+  const DeclarationRef run = attached(link, request.step.run);
+  if (!run) co_return fail(unattached());
+  const Inbox<Result<Saved>> committing = commits_.ask(shape_of(*run), request.step.step, request.block);
+  const auto wait = committing_.emplace(run->id, loop_.now() - request.block.waited_ms * 1ms);
+  Result<Saved> saved = co_await committing;
+  committing_.erase(wait);
+  co_return saved;
+}
+
+Task<Result<Joined>> Uplink::join(Join request, LinkId /*link*/) {
+  Result<Declaration> declaration = normalize(std::move(request.declaration));
+  if (!declaration) co_return fail(declaration.error());
+  DeclarationRef run = std::make_shared<const Declaration>(std::move(*declaration));
+  co_return co_await opens_.open(std::move(run), request.timeout_ms * 1ms);
+}
+
+Task<Result<std::string>> Uplink::forward(Forward request, LinkId /*link*/) {
+  const Question question{{request.run, request.slots},           request.type, std::move(request.request),
+                          loop_.now() + request.timeout_ms * 1ms, false,        {}};
+  const Result<PoolCalls::Answer> answer = co_await calls_.ask(question);
+  co_return answer.map([](const PoolCalls::Answer& got) { return std::string(got.reply.text()); });
+}
+
+std::set<RunId> Uplink::runs_in_use() const {
+  std::set<RunId> runs;
+  for (const auto& [link, rank] : ranks_) runs.insert(rank.recent.runs().begin(), rank.recent.runs().end());
+  return runs;
+}
+
+void Uplink::reopen(const RunId& run) {
+  for (const auto& [link, rank] : ranks_) {
+    if (const DeclarationRef declaration = attached(link, run)) return opens_.reopen(*declaration);
+  }
+}
+
+void Uplink::refuse_all(const Error& why) {
+  for (auto& [link, rank] : ranks_) {
+    for (const auto& [ticket, submitted] : rank.blocks) submitted.caller.refuse(why);
+    rank.blocks.clear();
+  }
+}
+
+Task<> Uplink::pump() {
+  for (;;) {
+    co_await room_.until(waitlist_.next_pump());
+    if (routes_.view().helpers.empty() && !by_age_.empty()) calls_.doubt_view();
+    waitlist_.pump();
+  }
+}
+
+Task<> Uplink::beat() {
+  for (bool any_waits = false;;) {
+    if (!std::exchange(any_waits, false)) co_await called_;
+    co_await sleep(loop_, kBeat);
+    for (const auto& [link, rank] : ranks_) {
+      if (rank.blocks.empty() && rank.other_calls == 0) continue;
+      any_waits = true;
+      Beat beat{.wants_answer = waitlist_.is_wary()};
+      for (const auto& [ticket, submitted] : rank.blocks) beat.reasons[ticket] = reason(submitted);
+      to_ranks_.tell(link, beat);
+    }
+    pulses_.look();
+    room_.ring();
+  }
+}
+
+std::string Uplink::reason(const Submitted& submitted) const {
+  if (!submitted.ledger_trouble.empty()) return submitted.ledger_trouble;
+  if (routes_.view().helpers.empty()) return "fewer than two helpers are known to be active";
+  if (std::string trouble = placer_.trouble(submitted.block.run.id); !trouble.empty()) return trouble;
+  if (waitlist_.awaits_bytes(submitted.block)) return "its rank has yet to hand the block over";
+  return "the link to the helpers is full";
+}
+
+std::vector<RunWait> Uplink::waits() const {
+  std::vector<RunWait> waits;
+  for (const RunId& run : runs_in_use()) {
+    RunWait& wait = waits.emplace_back(RunWait{run, 0, {}});
+    const auto staging = by_age_.lower_bound({run, Instant::min(), 0});
+    if (staging != by_age_.end() && std::get<RunId>(staging->first) == run)
+      wait = {run, as_ms(loop_.now() - staging->second->block.since), reason(*staging->second)};
+    const auto commit = committing_.lower_bound({run, Instant::min()});
+    if (commit != committing_.end() && commit->first == run &&
+        as_ms(loop_.now() - commit->second) > wait.waited_ms)
+      wait = {run, as_ms(loop_.now() - commit->second), kLedgerIsAsked};
+  }
+  return waits;
+}
+
+RunShape Uplink::some_run() const {
+  for (const auto& [link, rank] : ranks_) {
+    if (rank.recent.runs().empty()) continue;
+    if (const DeclarationRef run = attached(link, rank.recent.runs().back())) return shape_of(*run);
+  }
+  return {};
+}
+
+}  // namespace tp

@@ -1,0 +1,264 @@
+#include "rank/uplink/waitlist.hpp"
+
+#include "common/format/stripe.hpp"
+
+namespace tp {
+
+Inbox<Result<Receipts>> Waitlist::add(Block& block) {
+  block.piece.reset();
+  Run& run = runs_[block.run.id];
+  block.striped_size = striped_size(block);
+  if (block.striped_size > 0)
+    run.is_gathering = loop_.now() < std::exchange(run.gap_ends, loop_.now() + kLongestGap);
+  run.unfetched.insert(&block);
+  run.bytes += block.size;
+  if (!block.is_raw && block.size >= std::min(least_striped_bytes_, kMessageBytes))
+    run.may_shrink.insert(&block);
+  return block.placed.emplace(loop_);
+}
+
+uint64_t Waitlist::striped_size(const Block& block) const {
+  const bool fits = block.size >= least_striped_bytes_ && block.size <= kMaxStripeBodyBytes;
+  return fits && !block.is_raw ? block.size : 0;
+}
+
+// The block is in none of the three queues, whose order depends on its size.
+void Waitlist::resize(Run& run, Block& block, uint64_t size) const {
+  Blocks::node_type unasked = run.may_shrink.extract(&block);
+  run.bytes -= block.size - size;
+  block.size = size;
+  block.striped_size = striped_size(block);
+  run.may_shrink.insert(std::move(unasked));
+}
+
+bool Waitlist::awaits_bytes(const Block& block) const {
+  const auto run = runs_.find(block.run.id);
+  return run != runs_.end() && run->second.fetching.contains(&block);
+}
+
+void Waitlist::supply(Block& block, Buffer bytes) {
+  const auto found = runs_.find(block.run.id);
+  const bool fits = block.is_raw ? bytes.size() == block.size : !bytes.empty() && bytes.size() <= block.size;
+  if (found == runs_.end() || !fits) return;
+  Run& run = found->second;
+  const bool was_ready = run.ready.erase(&block) > 0;
+  if (!was_ready && run.unfetched.erase(&block) + run.fetching.erase(&block) == 0) return;
+  if (was_ready) run.ready_bytes -= block.size;
+  resize(run, block, bytes.size());
+  if (!was_ready && held_bytes() >= kMostHeldBytes &&
+      !fits_own_room(block, run.ready_bytes)) {  // It came unasked, or after its room had lapsed.
+    run.unfetched.insert(&block);
+    return;
+  }
+  block.bytes = std::move(bytes);
+  run.ready.insert(&block);
+  run.ready_bytes += block.size;
+}
+
+void Waitlist::take_out(Run& run, Block& block) {
+  run.may_shrink.erase(&block);
+  const bool was_ready = run.ready.erase(&block) > 0;
+  if (was_ready) run.ready_bytes -= block.size;
+  if (was_ready || run.unfetched.erase(&block) + run.fetching.erase(&block) > 0) run.bytes -= block.size;
+}
+
+void Waitlist::remove(Block& block) {
+  if (const auto run = runs_.find(block.run.id); run != runs_.end()) take_out(run->second, block);
+  block.piece.reset();
+}
+
+uint64_t Waitlist::held_bytes() const {
+  uint64_t bytes = placer_.held_bytes();
+  for (const auto& [id, run] : runs_) {
+    bytes += run.ready_bytes;
+    for (const std::weak_ptr<Striping>& weak : run.stripes) {
+      if (const auto stripe = weak.lock()) bytes += stripe->kept_bytes();
+    }
+  }
+  return bytes;
+}
+
+// Each run has room for one piece, so that another's large block never keeps it out.
+bool Waitlist::fits_own_room(const Block& block, uint64_t ahead) const {
+  const uint64_t bytes = ahead + block.size;
+  return bytes <= kPieceBytes && bytes + placer_.held_bytes(block.run.id) <= kPieceBytes;
+}
+
+// Room that a rank does not use lapses, as a helper's credit does.
+bool Waitlist::has_lapsed(const Block& block) const { return loop_.now() - *block.fetched >= kCreditLife; }
+
+// Those that have let room lapse, each with the most that may yet arrive from it at once.
+std::map<LinkId, uint64_t> Waitlist::silent_ranks(const Run& run) const {
+  std::map<LinkId, uint64_t> ranks;
+  for (const Block* block : run.fetching) {
+    if (has_lapsed(*block)) ranks[block->rank] = std::max(ranks[block->rank], block->size);
+  }
+  return ranks;
+}
+
+uint64_t Waitlist::promised_bytes(const Run& run) const {
+  uint64_t bytes = 0;
+  for (const Block* block : run.fetching) bytes += has_lapsed(*block) ? 0 : block->size;
+  return bytes;
+}
+
+void Waitlist::pump() {
+  for (auto& [id, run] : runs_) {
+    std::erase_if(run.stripes, [](const auto& weak) { return weak.expired(); });
+    run.is_gathering = run.is_gathering && loop_.now() < run.gap_ends;
+  }
+  std::erase_if(runs_, [this](const auto& item) {
+    const Run& run = item.second;
+    return run.unfetched.empty() && run.fetching.empty() && run.ready.empty() && run.stripes.empty() &&
+           run.gap_ends <= loop_.now();
+  });
+  while (has_view_) {
+    Run* next = nullptr;
+    for (auto& [id, run] : runs_) {
+      if (!run.ready.empty() && (next == nullptr || run.last_turn < next->last_turn) && placer_.wants(id))
+        next = &run;
+    }
+    if (next == nullptr) break;
+    if (!send_in_stripe(*next)) send_piece(*next);
+    next->last_turn = ++turns_;
+  }
+  std::vector<Run*> in_turn;
+  uint64_t held = held_bytes();
+  uint64_t overdue = 0;
+  for (auto& [id, run] : runs_) {
+    in_turn.push_back(&run);
+    held += promised_bytes(run);
+    for (const auto& [rank, bytes] : silent_ranks(run)) overdue += bytes;
+  }
+  std::ranges::stable_sort(in_turn, {}, &Run::last_turn);
+  // The ranks of a suspended job wake together, and send all that they were asked for.
+  is_wary_ = overdue > kMostHeldBytes / 2 && held + overdue >= kMostHeldBytes * 3 / 2;
+  for (Run* run : in_turn) fetch_ahead(*run, held);
+  for (const auto& [id, run] : runs_) close_stripes(id, run);
+  ask_to_shrink();
+}
+
+Instant Waitlist::next_pump() const {
+  Instant next = Instant::max();
+  for (const auto& [id, run] : runs_) next = std::min(next, run.is_gathering ? run.gap_ends : next);
+  return next;
+}
+
+// A backlog that fits the window has left before a rank could do much about it.
+void Waitlist::ask_to_shrink() {
+  uint64_t backlog = placer_.waiting_bytes();
+  for (const auto& [id, run] : runs_) backlog += run.bytes;
+  if (backlog <= placer_.window()) return;
+  for (auto& [id, run] : runs_) {
+    if (run.may_shrink.empty() || placer_.wants(id)) continue;
+    for (const Block* block : std::exchange(run.may_shrink, {})) block->shrink();
+  }
+}
+
+bool Waitlist::expects_more(const RunId& id, StepIndex step) const {
+  return runs_.at(id).is_gathering && lacks_a_rank(id, step);
+}
+
+// A block that waits for memory, or for a silent rank, is not.
+bool Waitlist::is_coming(const Run& run, const std::function<bool(const Block&)>& fits) const {
+  return std::ranges::any_of(run.ready, [&](const Block* block) { return fits(*block); }) ||
+         std::ranges::any_of(run.fetching,
+                             [&](const Block* block) { return !has_lapsed(*block) && fits(*block); });
+}
+
+bool Waitlist::send_in_stripe(Run& run) {
+  Block* const block = *run.ready.begin();
+  if (block->striped_size == 0) return false;
+  const auto misfit = [&](const Striping& stripe) {
+    return std::max(stripe.longest(), block->size) - std::min(stripe.longest(), block->size);
+  };
+  std::shared_ptr<Striping> stripe;
+  for (const std::weak_ptr<Striping>& weak : run.stripes) {
+    const std::shared_ptr<Striping> other = weak.lock();
+    if (!other || !other->takes(block->step, block->raw.slot, block->size)) continue;
+    if (!stripe || misfit(*other) < misfit(*stripe)) stripe = other;
+  }
+  if (!stripe) {
+    const auto is_fellow = [block](const Block& other) {
+      return other.step == block->step && other.raw.slot != block->raw.slot &&
+             are_alike(other.striped_size, block->size);
+    };
+    if (placer_.stripe_width() < kLeastStripeRecords) return false;
+    if (!is_coming(run, is_fellow) && !expects_more(block->run.id, block->step)) return false;
+    run.stripes.emplace_back(stripe = std::make_shared<Striping>(loop_, placer_));
+  }
+  stripe->add(take_piece(run, {&block, 1}), *block->placed);
+  block->piece = stripe;
+  return true;
+}
+
+void Waitlist::close_stripes(const RunId& id, const Run& run) {
+  for (const std::weak_ptr<Striping>& weak : run.stripes) {
+    const std::shared_ptr<Striping> stripe = weak.lock();
+    if (!stripe) continue;
+    const auto fits = [&](const Block& block) {
+      return stripe->takes(block.step, block.raw.slot, block.striped_size);
+    };
+    if (!stripe->is_open() || (!is_coming(run, fits) && !expects_more(id, stripe->step()))) stripe->close();
+  }
+}
+
+void Waitlist::send_piece(Run& run) {
+  const Block& first = **run.ready.begin();
+  std::vector<Block*> blocks;
+  std::vector<Inbox<Result<Receipts>>> answers;
+  std::set<Slot> slots;
+  uint64_t size = 0;
+  const bool has_stripes = placer_.stripe_width() >= kLeastStripeRecords;
+  for (Block* block : run.ready) {
+    if (block->step != first.step || blocks.size() == kMaxBatchBlocks) break;
+    if (!blocks.empty() && size + block->size > kPieceBytes) break;
+    if (!blocks.empty() && has_stripes && block->striped_size > 0) break;
+    if (block->is_raw != first.is_raw || !slots.insert(block->raw.slot).second) continue;
+    size += block->size;
+    blocks.push_back(block);
+    answers.push_back(*block->placed);
+  }
+  const Placer::Ticket ticket = placer_.place(take_piece(run, blocks), [answers](PieceReceipts receipts) {
+    for (size_t i = 0; i < answers.size(); ++i) answers[i].push(std::move(receipts[i]));
+  });
+  for (Block* block : blocks) block->piece = ticket;
+}
+
+Piece Waitlist::take_piece(Run& run, std::span<Block* const> blocks) {
+  const Block& first = *blocks.front();
+  Piece piece{.run = first.run, .step = first.step, .since = first.since};
+  if (first.is_raw) piece.copies = 1;
+  for (Block* block : blocks) {
+    take_out(run, *block);
+    piece.keys.push_back({block->raw.slot, block->raw.digest});
+    block->is_raw ? piece.raw.push_back(block->raw) : piece.records.push_back(block->size);
+    piece.bytes.push_back(std::exchange(block->bytes, {}));
+  }
+  piece.bytes_behind = run.bytes;
+  return piece;
+}
+
+void Waitlist::fetch_ahead(Run& run, uint64_t& held) {
+  const uint64_t enough = placer_.window() + 2 * kLeastCredit;
+  // A rank that has let room lapse is still asked for its other blocks, but no room is kept for them.
+  const std::map<LinkId, uint64_t> silent = silent_ranks(run);
+  const uint64_t most_held = is_wary_ ? 2 * kLeastCredit : kMostHeldBytes;
+  uint64_t ahead = run.ready_bytes + promised_bytes(run);
+  for (auto next = run.unfetched.begin(); next != run.unfetched.end();) {
+    Block& block = **next++;
+    if (held >= most_held && (is_wary_ || !fits_own_room(block, ahead))) break;
+    if (is_wary_ && (silent.contains(block.rank) || loop_.now() - block.heard >= 2 * kBeat)) continue;
+    // A lower step must not wait for room that later ones have taken.
+    const bool is_first = run.ready.empty() ? ahead == 0 : block.step < (*run.ready.begin())->step;
+    if (ahead >= enough && !is_first) break;
+    run.fetching.insert(run.unfetched.extract(&block));
+    block.fetched = loop_.now() - (silent.contains(block.rank) ? kCreditLife : 0ms);
+    const uint64_t room = has_lapsed(block) ? 0 : block.size;
+    ahead += room;
+    held += room;
+    block.fetch();
+  }
+}
+
+}  // namespace tp

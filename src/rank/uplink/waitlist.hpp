@@ -1,0 +1,107 @@
+// The blocks that wait in an uplink, tied to no helper. It fetches their bytes a little ahead of the window,
+// and makes a piece of whatever is ready when there is room: lowest step first, and the runs in turn.
+// Records that may get parity leave one at a time, smallest first. So a stripe's are of like sizes, and the
+// large ones have the most time to shrink.
+#pragma once
+
+#include <set>
+
+#include "common/async/inbox.hpp"
+#include "common/place/stripe.hpp"
+
+namespace tp {
+
+class Waitlist {
+ public:
+  // Its owner keeps it in place, and calls remove() before destroying it.
+  struct Block {
+    RunShape run;
+    StepIndex step = 0;
+    RawBlock raw;
+    bool is_raw = false;
+    uint64_t size = 0;
+    Instant since;
+    uint64_t serial = 0;
+    LinkId rank = 0;
+    std::function<void()> fetch;           // Asks its rank for the bytes.
+    std::function<void()> shrink = [] {};  // Asks it for fewer.
+    Instant heard;                         // When its rank last showed life.
+
+    // The Waitlist's own.
+    std::optional<Inbox<Result<Receipts>>> placed;
+    std::optional<Instant> fetched;
+    uint64_t striped_size = 0;  // Its size, or 0 if it is not for a stripe.
+    Buffer bytes;
+    Placer::Ticket piece;
+  };
+
+  // Records of `least_striped_bytes` or more get parity instead of a second copy, unless they are alone.
+  Waitlist(Loop& loop, Placer& placer, uint64_t least_striped_bytes)
+      : loop_(loop), placer_(placer), least_striped_bytes_(least_striped_bytes) {}
+
+  Inbox<Result<Receipts>> add(Block& block);
+  void supply(Block& block, Buffer bytes);
+  void remove(Block& block);
+  // Call it when there may be room, and now and then, since a rank may not answer a fetch.
+  void pump();
+  // When pump() is due at the latest, for a stripe that waits for more ranks.
+  [[nodiscard]] Instant next_pump() const;
+  // Nothing is sent before the first.
+  void note_view() { has_view_ = true; }
+
+  // True while ranks owe it so much that it asks only those that have just shown life.
+  [[nodiscard]] bool is_wary() const { return is_wary_; }
+  [[nodiscard]] bool awaits_bytes(const Block& block) const;
+
+  // True if the run has ranks enough here for a stripe, and one has yet to submit a block of the step.
+  std::function<bool(const RunId&, StepIndex)> lacks_a_rank = [](const RunId&, StepIndex) { return false; };
+
+ private:
+  struct Earlier {
+    using is_transparent = void;
+    bool operator()(const Block* a, const Block* b) const {
+      return std::tie(a->step, a->striped_size, a->since, a->serial) <
+             std::tie(b->step, b->striped_size, b->since, b->serial);
+    }
+  };
+  using Blocks = std::set<Block*, Earlier>;
+  struct Run {
+    Blocks unfetched;
+    Blocks fetching;
+    Blocks ready;
+    uint64_t bytes = 0;  // Of all three.
+    uint64_t ready_bytes = 0;
+    Blocks may_shrink;  // Of those, the ones that have not been asked to.
+    uint64_t last_turn = 0;
+    std::vector<std::weak_ptr<Striping>> stripes;  // Their blocks own them.
+    Instant gap_ends = Instant::min();             // After the last record for a stripe.
+    bool is_gathering = false;                     // That record came in the gap after another.
+  };
+
+  [[nodiscard]] uint64_t striped_size(const Block& block) const;
+  void resize(Run& run, Block& block, uint64_t size) const;
+  [[nodiscard]] bool expects_more(const RunId& id, StepIndex step) const;
+  [[nodiscard]] bool is_coming(const Run& run, const std::function<bool(const Block&)>& fits) const;
+  bool send_in_stripe(Run& run);
+  void close_stripes(const RunId& id, const Run& run);
+  void send_piece(Run& run);
+  Piece take_piece(Run& run, std::span<Block* const> blocks);
+  void fetch_ahead(Run& run, uint64_t& held);
+  void ask_to_shrink();
+  void take_out(Run& run, Block& block);
+  [[nodiscard]] uint64_t held_bytes() const;
+  [[nodiscard]] bool fits_own_room(const Block& block, uint64_t ahead) const;
+  [[nodiscard]] bool has_lapsed(const Block& block) const;
+  [[nodiscard]] std::map<LinkId, uint64_t> silent_ranks(const Run& run) const;
+  [[nodiscard]] uint64_t promised_bytes(const Run& run) const;
+
+  Loop& loop_;
+  Placer& placer_;
+  std::map<RunId, Run> runs_;
+  uint64_t least_striped_bytes_;
+  bool has_view_ = false;
+  uint64_t turns_ = 0;
+  bool is_wary_ = false;
+};
+
+}  // namespace tp

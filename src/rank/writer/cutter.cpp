@@ -1,0 +1,80 @@
+#include "rank/writer/cutter.hpp"
+
+#include "common/format/chunks.hpp"
+#include "common/format/nodal.hpp"
+
+namespace tp {
+namespace {
+
+// An array of just a part's size may have a few small ones beside it.
+constexpr uint64_t kFullPartBytes = kPartBytes + kPartBytes / 8;
+constexpr size_t kPieceAlignment = 16;
+
+uint64_t counted_bytes(const StepPiece& piece) {
+  return has_boxes(piece.kind) ? piece.box.cells() * counted_size(piece.field->dtype) : piece.stored_bytes();
+}
+
+}  // namespace
+
+void cut_into_pieces(const StepPiece& array, std::vector<StepPiece>& pieces) {
+  if (counted_bytes(array) <= kFullPartBytes) return pieces.push_back(array);
+  const FieldSpec& field = *array.field;
+  for (const Chunk& chunk : chunks_of(array.box, field.dtype, kPartBytes)) {
+    StepPiece& piece = pieces.emplace_back(array);
+    piece.box = chunk.box;
+    for (size_t axis = 0; axis < 3 && shares_faces(field); ++axis) {
+      if (field.nodal[axis] && piece.box.end(axis) < array.box.end(axis)) ++piece.box.extent[axis];
+    }
+    Point offset{};
+    std::ranges::transform(piece.box.first(), array.box.first(), offset.begin(), std::minus());
+    piece.values = array.values.part(Box::of(offset, piece.box.lengths()));
+  }
+}
+
+bool Cutter::is_full_for(const StepPiece& piece) const {
+  return part_.arrays.size() == kMaxArraysInAPart ||
+         (!part_.arrays.empty() && counted_bytes_ + counted_bytes(piece) > kFullPartBytes);
+}
+
+Result<> Cutter::check_limits(const StepPiece& piece) const {
+  if (arrays_in_step_ == kMaxArraysInAStep) {
+    return fail(Code::kInvalid, "this array of field '{}' is past the limit of {} arrays in a step",
+                piece.field->name, kMaxArraysInAStep);
+  }
+  if (part_.n + 1 == kMaxPartsOfASeat && is_full_for(piece)) {
+    return fail(Code::kInvalid,
+                "field '{}' is past the limit for one writer's step, of {} parts of up to {} MiB: use more "
+                "writers",
+                piece.field->name, kMaxPartsOfASeat, kFullPartBytes >> 20U);
+  }
+  return {};
+}
+
+RawPart Cutter::cut() {
+  spare_ = {};
+  counted_bytes_ = 0;
+  return std::exchange(part_, {.n = part_.n + 1});
+}
+
+void Cutter::share(Slab slab) {
+  spare_ = {slab.get(), kSharedSlabBytes};
+  part_.held_bytes += kSharedSlabBytes;
+  part_.slabs.push_back(std::move(slab));
+}
+
+void Cutter::add(const StepPiece& piece, Slab own) {
+  const size_t bytes = piece.stored_bytes();
+  const std::byte* const copy = own ? own.get() : spare_.data();
+  if (own) {
+    part_.held_bytes += SlabCache::capacity_for(bytes);
+    part_.slabs.push_back(std::move(own));
+  } else {
+    spare_ = spare_.subspan((bytes + kPieceAlignment - 1) / kPieceAlignment * kPieceAlignment);
+  }
+  part_.arrays.push_back({piece.field, piece.kind, piece.level, piece.box, {copy, bytes}});
+  part_.held_bytes += sizeof(PartArray);
+  counted_bytes_ += counted_bytes(piece);
+  ++arrays_in_step_;
+}
+
+}  // namespace tp

@@ -1,0 +1,129 @@
+// The Watch of a connection that closes or finishes its run.
+#include "rank/writer/watch.hpp"
+
+namespace tp {
+namespace {
+
+using State = RunProgress::State;
+
+constexpr Duration kLeastLeavingPause = 5ms;
+constexpr Duration kLongestLeavingPause = 500ms;
+constexpr Duration kLeavingPatience = 10s;  // Without a step being published.
+constexpr Duration kLongestLeaving = 60s;
+
+}  // namespace
+
+void Watch::leave(const Leave& how, Instant now) {
+  const bool is_news = how.last > leave_.last;
+  const bool is_retry = how.last && phase_ == Phase::kLeft && leaving_failed_;
+  if (phase_ != Phase::kWriting && !is_news && !is_retry) return;
+  hang_up();
+  phase_ = Phase::kLeaving;
+  leave_ = {how.is_done, how.at_exit, std::max(how.last, leave_.last)};
+  if (is_news) end_is_told_ = how.at_exit;
+  if (how.at_exit) note_checked();
+  joining_ = just_opened_ = false;
+  leaving_failed_ = false;
+  blockage_.reset();
+  awaited_serial_ = 0;
+  due_ = left_ = last_headway_ = now;
+}
+
+void Watch::hang_up() {
+  if (std::exchange(phase_, Phase::kLeft) == Phase::kWriting) --presence_->lock()->connections;
+  due_ = Instant::max();
+}
+
+Duration Watch::leaving_pause(Instant now) const {
+  return std::clamp<Duration>((now - left_) / 2, kLeastLeavingPause, kLongestLeavingPause);
+}
+
+bool Watch::is_worth_awaiting(const RunProgress& progress) const {
+  return progress.is_working_before(end()) || (leave_.last && progress.is_complete_through(*leave_.last));
+}
+
+void Watch::go_on_leaving(const Result<RunProgress>& answer, Instant now) {
+  if (settled()) return;
+  if (!answer && leave_.at_exit && presence_->lock()->has_waited) return hang_up();
+  const bool is_heard = answer && answer->state != State::kAsleep;
+  if (is_heard && !is_worth_awaiting(*answer)) return hang_up();
+  // One rank that learns of a fault is enough to fail a job, and many others are still to leave.
+  if (answer && !sentry_ && answer->roll.present >= kSentries && !must_tell_end()) return hang_up();
+  const bool must_be_heard = must_tell_end() || (launch_.is_judge && !is_heard);
+  if ((answer || must_be_heard) && now - last_headway_ < kLeavingPatience && now - left_ < kLongestLeaving) {
+    due_ = now + leaving_pause(now);
+    return;
+  }
+  const std::string run = to_string(declaration_.id);
+  if (must_be_heard) {
+    return fail_leaving({!answer && answer.error().permanent() ? answer.error().code : Code::kUnavailable,
+                         fmt::format("cannot {} that {} is {}: {}", leave_.last ? "tell the pool" : "check",
+                                     run, leave_.last ? "finished" : "published",
+                                     answer ? "its ledger has no members" : answer.error().message)});
+  }
+  hang_up();
+  if (!sentry_ || published_ >= end()) return;
+  const std::string cause = answer ? answer->problem : answer.error().message;
+  notices_.push_back(fmt::format("{} is not known to be published from {} on{}{}. See `tidepool status`", run,
+                                 name(published_), cause.empty() ? "" : ": ", cause));
+}
+
+void Watch::judge_end(StepIndex last, const RunProgress& progress) {
+  const std::string run = to_string(declaration_.id);
+  if (progress.state == State::kClosed)
+    return fail_leaving({Code::kClosed, fmt::format("{} was closed before it was finished", run)});
+  if (progress.last > last) {
+    return fail_leaving({Code::kConflict, fmt::format("another writer has said that {} ends with {}", run,
+                                                      name(progress.last.value_or(0)))});
+  }
+  if (progress.last && next_due(declaration_, *progress.last + 1) <= last)
+    return fail_leaving(finished_error(*progress.last));
+  if (!progress.last && progress.end > last + 1) {
+    return fail_leaving({Code::kConflict, fmt::format("{} cannot end with {}, since another writer has "
+                                                      "given it {}",
+                                                      run, name(last), name(progress.end - 1))});
+  }
+  if (progress.state == State::kFinished && next_due(declaration_, progress.end) <= last)
+    return fail_leaving(finished_error(std::max<StepIndex>(progress.end, 1) - 1));
+  end_is_told_ = progress.state == State::kFinished || progress.last.has_value();
+}
+
+// The process asks again as it exits, if it has yet to give up its seat, or to name a gap.
+void Watch::judge_leaving(const RunProgress& progress) {
+  if (settled() || progress.state == State::kAsleep) return;
+  if (progress.state != State::kOpen) return note_checked();
+  const bool has_gap = progress.has_gap();
+  if (has_gap && launch_.may_have_other_jobs && progress.roll.present > 0) {
+    notices_.push_back(describe_gap(declaration_, progress, name(progress.incomplete)) +
+                       ". A writer that has not closed the run may yet send the rest");
+    note_checked();
+    return hang_up();
+  }
+  if (has_gap && (launch_.is_judge || (launch_.seat && leave_.is_done && progress.roll.is_over)))
+    return fail_leaving(gap_error(declaration_, launch_, progress, name(progress.incomplete)));
+
+  const bool keeps_seat =
+      launch_.seat && !launch_.is_worker && !leave_.is_done && (launch_.ranks > 1 || has_gap);
+  // Of the many ranks that exit after all have closed, only the last few speak.
+  const bool is_among_last = progress.roll.held < kSentries;
+  const bool is_unattended =
+      has_gap && progress.roll.present == 0 && !launch_.is_worker && !launch_.has_judge;
+  const bool is_last_word = leave_.at_exit || (leave_.is_done && launch_.ranks == 1);
+  if (!keeps_seat && (is_last_word || !is_unattended)) note_checked();
+  const bool has_waited = leave_.at_exit && presence_->lock()->has_waited;
+  if (is_unattended && is_last_word && is_among_last && (has_waited || !is_worth_awaiting(progress)) &&
+      std::exchange(presence_->lock()->noticed, progress.incomplete) != progress.incomplete) {
+    notices_.push_back(describe_gap(declaration_, progress, name(progress.incomplete)) +
+                       ". No later step is published until another process sends the rest");
+  }
+  if (has_waited) hang_up();
+}
+
+void Watch::fail_leaving(Error error) {
+  leaving_failed_ = true;
+  note_checked();
+  found(std::move(error));
+  hang_up();
+}
+
+}  // namespace tp

@@ -1,0 +1,181 @@
+// How a Writer opens runs, waits, and asks the pool about them.
+#include "rank/writer/writer.hpp"
+
+#include "rank/writer/notice.hpp"
+#include "rank/writer/thread.hpp"
+#include "rank/writer/waiting.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kAskTime = 3s;
+constexpr Duration kLookUpPeriod = 500ms;
+
+void print(const std::vector<std::string>& notices) {
+  for (const std::string& notice : notices) print_notice(notice.c_str());
+}
+
+}  // namespace
+
+Writer::Run::Run(Declaration declared, Session::RunHandle opened, Launch launched)
+    : declaration(std::move(declared)),
+      handle(opened),
+      launch(std::move(launched)),
+      presence(Presence::of(digest_of(bytes_of(serialize(declaration))))),
+      watch(declaration, launch, presence, mix(process_token(), opened), now()) {}
+
+std::string Writer::Run::describe_unsaved() const {
+  return backlog.empty() ? "" : backlog.describe_unsaved() + watch.cause();
+}
+
+Result<> Writer::Run::take_failure() {
+  Result<> wrong = watch.take_failure();
+  Result<> lost = backlog.take_failure();
+  if (!wrong || !lost) presence->lock()->is_checked = true;
+  if (lost) return wrong;
+  if (!wrong && !lost.error().message.ends_with(wrong.error().message))
+    lost.error().message += ". Also, " + wrong.error().message;
+  return lost;
+}
+
+std::optional<Error> Writer::Run::dead_end() const {
+  const std::optional<Error> why = watch.dead_end(now());
+  return why && backlog.has_only_steps_from(watch.refused_from()) ? why : std::nullopt;
+}
+
+Writer::Writer(const std::filesystem::path& path, const PoolFile& pool, const WriterOptions& options)
+    : path_(std::filesystem::absolute(path)),
+      pool_file_(pool),
+      options_(options),
+      slabs_(options.buffer_bytes),
+      connection_(path, pool, options.encode, options.sharing),
+      background_(start_background_thread("tidepool-put", [this] { work_in_background(); })) {}
+
+Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
+  declaration.id.run = launch.run;
+  auto checked = normalize(std::move(declaration));
+  if (!checked) return fail(checked.error());
+  const Instant deadline = now() + options_.open_timeout;
+  if (launch.starter) {
+    const auto run = wait_for_answer<std::string>(
+        [&](auto done) { connection_.find_run(*checked, *launch.starter, options_.open_timeout, done); });
+    if (!run) return fail(run.error());
+    checked->id.run = *run;
+  }
+  const auto opened = wait_for_answer<Connection::OpenRun>(
+      [&](auto done) { connection_.open(*checked, deadline - now(), done); });
+  if (!opened) return fail(opened.error());
+  checked->id.uid = opened->uid;
+  if (launch.has_judge) launch.has_judge = note_opened_run({path_, checked->id}, {});
+  Lock lock(mutex_);
+  const auto known = std::ranges::find(runs_, checked->id, [](const Run& run) { return run.declaration.id; });
+  Run& run = known != runs_.end()
+                 ? *known
+                 : runs_.emplace_back(std::move(*checked), opened->handle, std::move(launch));
+  if (opened->is_finished) run.watch.skip_joining();
+  work_.notify_one();
+  if (run.launch.is_alone()) return &run;
+  // Another process that closes the run from now on must not take itself for the last.
+  const Instant limit = run.launch.seat ? deadline : std::min(deadline, now() + kAskTime);
+  await(lock, limit, [&] { return !run.watch.is_joining(); });
+  const std::string name = to_string(run.declaration.id);
+  if (run.launch.seat && run.watch.is_joining())
+    return fail(Code::kUnavailable, "cannot open {}: its ledger does not answer", name);
+  if (run.watch.is_turned_away()) {
+    return fail(Code::kInvalid, "another program has opened {} as rank {} of this launch: {}", name,
+                run.launch.rank, kRemedy);
+  }
+  return &run;
+}
+
+bool Writer::await(Lock& lock, Instant deadline, const std::function<bool()>& done, bool closing) {
+  for (Instant look_up = Instant(); !closed_ && !done() && now() < deadline;) {
+    if (now() < look_up) {
+      progress_.wait_until(lock, std::min(deadline, look_up));
+      continue;
+    }
+    look_up = now() + kLookUpPeriod;
+    for (Run& run : runs_) {
+      run.watch.caller_waits(now(), closing);
+      print(run.watch.take_notices());
+      if (run.watch.next_question() < work_due_) work_.notify_one();
+    }
+  }
+  return done();
+}
+
+void Writer::work_in_background() {
+  // A batch thread does not take the core from the thread that woke it, so a pinned rank returns from put().
+  const sched_param no_priority{};
+  pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
+  while (true) {
+    Lock lock(mutex_);
+    if (closed_) return;
+    const auto next = std::ranges::min_element(runs_, {}, [](Run& run) { return run.watch.next_question(); });
+    work_due_ = next == runs_.end() ? Instant::max() : next->watch.next_question();
+    if (work_due_ <= now()) {
+      ask_about(*next, std::move(lock));
+    } else if (!copies_.empty()) {
+      prepare_copy(std::move(lock));
+    } else if (!parts_.empty()) {
+      build_next_part(std::move(lock));
+    } else {
+      work_.wait_until(lock, work_due_);
+    }
+  }
+}
+
+void Writer::ask_about(Run& run, Lock lock) {
+  const CheckRun question = run.watch.question();
+  lock.unlock();
+  connection_.ask(run.declaration, question, kAskTime,
+                  [this, &run, question](const Result<RunProgress>& answer) {
+                    Lock answering(mutex_);
+                    if (closed_) return;
+                    const bool asleep = run.watch.answered(question, answer, now());
+                    attend(run, std::move(answering));
+                    if (asleep) reopen(run);
+                  });
+}
+
+Result<RunProgress> Writer::progress_of(const Declaration& run) {
+  const CheckRun question{.run = run.id, .visit = {.leaving = true}};
+  return wait_for_answer<RunProgress>([&](auto done) { connection_.ask(run, question, kAskTime, done); });
+}
+
+void Writer::reopen(Run& run) {
+  connection_.open(run.declaration, 2 * kAskTime, [this, &run](const Result<Connection::OpenRun>& opened) {
+    Lock lock(mutex_);
+    if (closed_) return;
+    const auto check_awake = [&](const Connection::OpenRun& same) {
+      return same.is_finished ? fail(closed_error(run.declaration.id)) : Result<>();
+    };
+    run.watch.reopened(opened.and_then(check_awake), now());
+    attend(run, std::move(lock));
+  });
+}
+
+void Writer::attend(Run& run, Lock lock) {
+  print(run.watch.take_notices());
+  const bool sooner = run.watch.next_question() < work_due_;
+  lock.unlock();
+  if (sooner) work_.notify_one();
+  progress_.notify_all();
+}
+
+void Writer::stop() {
+  std::call_once(stopped_, [this] {
+    {
+      const Lock lock(mutex_);
+      closed_ = true;
+      for (Run& run : runs_) run.watch.hang_up();
+    }
+    progress_.notify_all();
+    work_.notify_all();
+    background_.join();
+    connection_.stop();
+    slabs_.clear();
+  });
+}
+
+}  // namespace tp

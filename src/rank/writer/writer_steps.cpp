@@ -1,0 +1,256 @@
+// How a Writer takes whole steps. Their parts go through the same buffer, backlog and watch as blocks do.
+#include <unistd.h>
+
+#include "common/protocol/tuning.hpp"
+#include "rank/client/outgoing_part.hpp"
+#include "rank/writer/conversion.hpp"
+#include "rank/writer/waiting.hpp"
+#include "rank/writer/writer.hpp"
+
+namespace tp {
+namespace {
+
+Result<std::vector<StepPiece>> pieces_of(StepAttempt& attempt, const UserCall& call, CallProgress& progress) {
+  if (!std::exchange(progress.has_begun, true)) {
+    ++attempt.unfinished_calls;
+    const Result<uint64_t> row = call.table ? attempt.catalog->add_rows(*call.table, call.arrays) : 0;
+    if (!row) return fail(row.error());
+    progress.first_row = *row;
+  }
+  std::vector<StepPiece> pieces;
+  uint64_t bytes = 0;
+  for (UserPut& put : call.arrays) {
+    if (call.table) put.array.start[0] = static_cast<int64_t>(progress.first_row);
+    const Result<StepPiece> array = attempt.catalog->place(put);
+    if (!array) return fail(array.error());
+    if (array->field->is_static && attempt.index > 0) {
+      return fail(Code::kInvalid,
+                  "field '{}' is static: put it into the run's first step alone, not into step {}",
+                  array->field->name, attempt.number);
+    }
+    bytes += array->values.size_bytes();
+    if (bytes > kMaxCallBytes) {
+      return fail(Code::kInvalid,
+                  "with field '{}' this call has {} bytes, and the limit is {} GiB: use several",
+                  array->field->name, bytes, kMaxCallBytes >> 30U);
+    }
+    cut_into_pieces(*array, pieces);
+  }
+  return pieces;
+}
+
+}  // namespace
+
+Result<SeatPlace> Writer::find_step(Run& run, uint32_t seat, std::optional<int64_t> number) {
+  return wait_for_answer<SeatPlace>(
+      [&](auto done) { connection_.find_step(run.handle, seat, number, options_.open_timeout, done); });
+}
+
+Result<Writer::Seated> Writer::take_seat(Run& run, uint32_t seat) {
+  return find_step(run, seat, std::nullopt).map([&](const SeatPlace& place) {
+    const Lock lock(mutex_);
+    SeatSteps& steps = run.seats.try_emplace(seat, run.declaration, run.backlog, seat).first->second;
+    steps.learn(place);
+    if (place.last) run.watch.note_number(place.next - 1, place.last);
+    return Seated{&run, &steps};
+  });
+}
+
+Result<uint64_t> Writer::begin_step(Seated seat, int64_t number, const StepLabel& label) {
+  if (const Result<> checked = check_label(number, label); !checked) return fail(checked.error());
+  Lock lock(mutex_);
+  std::optional<StepIndex> found;
+  if (seat.steps->must_look_up(number)) {
+    lock.unlock();
+    const Result<SeatPlace> place = find_step(*seat.run, seat.steps->seat(), number);
+    if (!place) return fail(place.error());
+    found = place->sought;
+    lock.lock();
+    seat.steps->learn(*place);
+  }
+  const Result<AttemptRef> begun = seat.steps->begin(number, found);
+  if (!begun) return fail(begun.error());
+  StepAttempt& attempt = **begun;
+  attempt.label = label;
+  const Result<> admitted = admit_put(*seat.run, attempt.index);
+  if (!admitted) seat.steps->abandon(attempt.serial, {});
+  if (admitted) seat.run->watch.note_number(attempt.index, number);
+  advance(*seat.run, std::move(lock));
+  return admitted.map([&] { return attempt.serial; });
+}
+
+Result<> Writer::put(Seated seat, uint64_t serial, const UserCall& call, Duration timeout,
+                     CallProgress& progress) {
+  const Instant deadline = now() + timeout;
+  Lock lock(mutex_);
+  if (closed_) return closed();
+  const Result<AttemptRef> attempt = seat.steps->find_open(serial);
+  if (!attempt) return fail(attempt.error());
+  const std::shared_ptr<StepCatalog> fields = (*attempt)->catalog;  // Another thread may abandon the step.
+  const Result<std::vector<StepPiece>> pieces = pieces_of(**attempt, call, progress);
+  if (!pieces) return fail(pieces.error());
+  for (; progress.pieces < pieces->size(); ++progress.pieces) {
+    Result<> taken = take_piece(seat, *attempt, (*pieces)[progress.pieces], deadline, lock);
+    if (!taken) return taken;
+  }
+  --(*attempt)->unfinished_calls;
+  return {};
+}
+
+Result<> Writer::take_piece(Seated seat, const AttemptRef& attempt, const StepPiece& piece, Instant deadline,
+                            Lock& lock) {
+  Cutter& cutter = attempt->cutter;
+  // A full part leaves first, since it may be what the buffer must get rid of.
+  if (Result<> made = make_way(seat, attempt, piece); !made) return made;
+  const bool is_small = piece.stored_bytes() <= Cutter::kMaxSmallBytes;
+  Slab slab;
+  if (!is_small || piece.stored_bytes() > cutter.spare().size()) {
+    const size_t bytes = is_small ? Cutter::kSharedSlabBytes : SlabCache::capacity_for(piece.stored_bytes());
+    const size_t with_its_part = bytes + cutter.held_bytes();
+    lock.unlock();
+    const Result<bool> reserved = reserve(*seat.run, attempt->index, with_its_part, deadline - now(), true);
+    if (!reserved) return fail(reserved.error());
+    Result<> copied = copy_to_slab(bytes, slab, lock, [&](std::byte* target) {
+      return is_small ? Result<>() : copy_as_stored(*piece.field, piece.values, target).map([](auto) {});
+    });
+    progress_.notify_all();  // Its room is no longer counted as a copy in progress.
+    if (copied) copied = make_way(seat, attempt, piece);
+    if (!copied) return copied;
+    if (is_small) cutter.share(std::exchange(slab, nullptr));
+  }
+  if (is_small && piece.stored_bytes() > 0) {
+    const Result<ArrayView> copy = copy_as_stored(*piece.field, piece.values, cutter.spare().data());
+    if (!copy) return fail(copy.error());
+  }
+  cutter.add(piece, std::move(slab));
+  return {};
+}
+
+Result<> Writer::make_way(Seated seat, const AttemptRef& attempt, const StepPiece& piece) {
+  if (attempt->is_settled()) return fail(attempt->failure);
+  return attempt->cutter.check_limits(piece).map([&] {
+    if (attempt->cutter.is_full_for(piece)) build_later(seat, seat.steps->cut_part(attempt, gettid()));
+  });
+}
+
+void Writer::build_later(Seated seat, PartJob job) {
+  parts_.emplace_back(seat, std::move(job));
+  work_.notify_one();
+}
+
+Result<> Writer::add_attributes(Seated seat, uint64_t serial, Attributes attributes) {
+  const Lock lock(mutex_);
+  return seat.steps->find_open(serial).and_then(
+      [&](const AttemptRef& attempt) { return attempt->catalog->add_attributes({}, std::move(attributes)); });
+}
+
+Result<AttemptRef> Writer::stop_taking(Seated seat, uint64_t serial) {
+  Result<AttemptRef> attempt = seat.steps->find(serial);
+  if (attempt && !*attempt) return attempt;
+  if (closed_) return closed();
+  if (!attempt || (*attempt)->state != StepAttempt::State::kOpen) return attempt;
+  return seat.steps->cut_ending(*attempt).map([&](PartJob job) {
+    build_later(seat, std::move(job));
+    return *attempt;
+  });
+}
+
+Result<> Writer::submit_step(Seated seat, uint64_t serial) {
+  Lock lock(mutex_);
+  return stop_taking(seat, serial).map([&](const AttemptRef& attempt) {
+    if (!attempt || attempt->state != StepAttempt::State::kHeld) return;
+    seat.run->watch.took({attempt->index, seat.steps->seat()});
+    seat.steps->queue(attempt, gettid());
+    advance(*seat.run, std::move(lock));
+  });
+}
+
+Result<SendReport> Writer::end_step(Seated seat, uint64_t serial) {
+  const Instant called = now();
+  Lock lock(mutex_);
+  const Result<AttemptRef> found = stop_taking(seat, serial);
+  if (!found) return fail(found.error());
+  if (!*found) return SendReport{Outcome::kSaved};
+  StepAttempt& attempt = **found;
+  await(lock, called + kCommitBy, [&] { return attempt.ending || attempt.is_settled(); });
+  if (attempt.state == StepAttempt::State::kSaved) return SendReport{Outcome::kSaved};
+  if (attempt.is_settled()) return fail(attempt.failure);
+  if (const Result<> admitted = admit(*seat.run, attempt.index); !admitted) return fail(admitted.error());
+  if (attempt.state == StepAttempt::State::kQueued)
+    return SendReport{Outcome::kInDoubt, seat.run->describe_unsaved()};
+  if (!attempt.ending)
+    return SendReport{attempt.is_resend ? Outcome::kInDoubt : Outcome::kBusy, "it is still being compressed"};
+  ++attempt.doubts;
+  const Result<SendReport> answer = send_once(*seat.run, *attempt.ending, called, lock);
+  seat.steps->ended(*found, answer);
+  advance(*seat.run, std::move(lock));
+  return answer;
+}
+
+void Writer::abandon_step(Seated seat, uint64_t serial, std::string_view why) {
+  Lock lock(mutex_);
+  if (closed_) return;
+  seat.steps->abandon(serial, why);
+  std::erase_if(parts_, [](const auto& part) { return part.second.attempt->is_settled(); });
+  advance(*seat.run, std::move(lock));
+}
+
+Result<> Writer::finish(Seated seat, int64_t last_step, Duration timeout) {
+  const Instant deadline = now() + timeout;
+  for (Lock lock(mutex_);; lock.lock()) {
+    const Result<StepIndex> last = seat.steps->index_of_last(last_step);
+    // The reason why a step is missing says more than that it is.
+    if (!last) return seat.run->take_failure().and_then([&] { return Result<>(fail(last.error())); });
+    lock.unlock();
+    // Only their answers show whether the steps have the indexes that they were given.
+    uint64_t mark = 0;
+    if (Result<> flushed = flush(*seat.run, deadline - now(), mark); !flushed) return flushed;
+    lock.lock();
+    const bool is_overtaken = seat.steps->is_overtaken();
+    lock.unlock();
+    if (!is_overtaken) return finish_with(*seat.run, *last, deadline - now());
+    if (const Result<Seated> found = take_seat(*seat.run, seat.steps->seat()); !found)
+      return fail(found.error());
+  }
+}
+
+void Writer::build_next_part(Lock lock) {
+  const Seated seat = parts_.front().first;
+  PartJob job = std::move(parts_.front().second);
+  parts_.pop_front();
+  StepAttempt& attempt = *job.attempt;
+  if (attempt.is_settled()) return;
+  const bool is_last = !job.ticket;
+  const std::optional<Digest> known = seat.steps->attributes_before(attempt);
+  lock.unlock();
+
+  // Only this thread writes the attempt's digests, and nobody reads them before its ending is built.
+  Result<OutgoingBlock> part;
+  try {
+    PartContents contents{std::move(job.raw.arrays)};
+    if (is_last) {
+      contents.attributes = job.catalog->take_attributes();
+      attempt.attributes = digest_of(bytes_of(serialize(contents.attributes)));
+      contents.attributes_are_known = attempt.attributes == known;
+    }
+    const PartPlace place{seat.run->declaration.id, attempt.index, attempt.number, seat.steps->seat(),
+                          job.raw.n};
+    part = build_part(place, contents).map([&](Record record) {
+      if (is_last) make_ending(record, attempt.digests, attempt.label);
+      return outgoing_part(record);
+    });
+  } catch (const std::exception& error) {
+    part = fail(Code::kUnavailable, "cannot compress the step: {}", error.what());
+  }
+  job.raw = {};
+  job.catalog.reset();
+
+  lock.lock();
+  seat.steps->built(job, std::move(part));
+  const size_t room = options_.buffer_bytes - std::min(options_.buffer_bytes, held_bytes());
+  advance(*seat.run, std::move(lock));
+  // Records now have the place of those slabs. The margin spares a full buffer from freeing each one.
+  slabs_.keep_idle(room + kPartBytes);
+}
+
+}  // namespace tp

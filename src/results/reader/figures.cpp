@@ -1,0 +1,31 @@
+#include "results/reader/figures.hpp"
+
+#include <cmath>
+#include <limits>
+
+namespace tp {
+
+uint64_t raw_bytes(const FieldResult& field, Dtype dtype) {
+  uint64_t cells = 0;
+  for (const StoredBlock& block : field.blocks) cells += block.box.cells();
+  return cells * size_of(dtype);
+}
+
+uint64_t stored_bytes(const FieldResult& field) {
+  uint64_t bytes = 0;
+  for (const StoredBlock& block : field.blocks) {
+    for (const StoredChunk& chunk : block.chunks) bytes += chunk.size;
+  }
+  return bytes;
+}
+
+double variance(const Stats& stats) {
+  if (stats.count == 0) return std::numeric_limits<double>::quiet_NaN();
+  return stats.squared_deviations / static_cast<double>(stats.count);
+}
+
+double bin_edge(const Histogram& histogram, size_t bin) {
+  return std::ldexp(static_cast<double>(histogram.first_bin + static_cast<int64_t>(bin)), histogram.exponent);
+}
+
+}  // namespace tp

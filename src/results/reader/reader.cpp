@@ -1,0 +1,118 @@
+#include "results/reader/reader.hpp"
+
+#include <filesystem>
+
+#include "common/format/layout.hpp"
+#include "common/pool/pool_file.hpp"
+#include "common/store/marker.hpp"
+#include "common/store/open.hpp"
+
+namespace tp {
+
+namespace {
+
+bool is_url(const std::string& location) { return location.find("://") < location.find('/'); }
+
+Result<std::string> store_location(const std::string& location) {
+  namespace fs = std::filesystem;
+  if (is_url(location)) return location;
+  std::error_code error;
+  const fs::path path = fs::canonical(location, error);
+  if (error) return fail(Code::kNotFound, "there is no store at '{}': {}", location, error.message());
+  if (fs::is_directory(path, error) && !fs::is_regular_file(path / "pool.toml", error)) return path.string();
+  return read_pool_file(location).and_then([&](const PoolFile& pool) -> Result<std::string> {
+    if (pool.store.empty()) return fail(Code::kInvalid, "the pool file '{}' names no store", location);
+    return pool.store;
+  });
+}
+
+}  // namespace
+
+Result<Reader> Reader::open(const std::string& location, std::chrono::seconds throttling_limit) {
+  const Result<std::string> resolved = store_location(location);
+  if (!resolved) return fail(resolved.error());
+  Result<std::unique_ptr<Store>> store = open_store(*resolved, StoreAge::kMayBeCopy, throttling_limit);
+  if (!store) return fail(store.error());
+  // A pool file's location is right, even if nothing is there yet.
+  if (is_url(location)) {
+    if (const Result<> found = check_holds_store(**store, location); !found) return fail(found.error());
+  }
+  return Reader(std::move(*store), *resolved);
+}
+
+Result<std::vector<std::string>> Reader::simulations(size_t* hidden) const {
+  const Result<std::vector<StoreEntry>> entries = store_->list("");
+  if (!entries) return fail(entries.error());
+  std::vector<std::string> names;
+  for (const StoreEntry& entry : *entries) {
+    const std::optional<std::string> name = layout::unescape(entry.name);
+    if (!entry.is_folder || !name) continue;
+    // A name that cannot be read is listed: it reports its own error, and does not hide the others.
+    const Result<std::vector<Run>> found = runs(*name);
+    if (!found && found.error().code == Code::kDenied) {
+      if (hidden != nullptr) ++*hidden;
+    } else if (found || found.error().code != Code::kNotFound) {
+      names.push_back(*name);
+    }
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+Result<std::vector<PastRun>> Reader::history(const std::string& name) const {
+  Result<std::vector<RunInfo>> declared = list_runs(*store_, name);
+  if (!declared) return fail(declared.error());
+  std::vector<PastRun> history;
+  for (RunInfo& info : *declared) {
+    Run run(store_, std::move(info));
+    const Result<bool> deleted = run.deleted();
+    if (!deleted) return fail(deleted.error());
+    const Result<bool> counts = *deleted ? has_file(*store_, layout::supersedes(run.id())) : true;
+    if (!counts) return fail(counts.error());
+    if (*counts) history.push_back({std::move(run), *deleted});
+  }
+  if (std::ranges::all_of(history, &PastRun::deleted))
+    return fail(Code::kNotFound, "the store has no simulation '{}'", name);
+  return history;
+}
+
+Result<std::vector<Run>> Reader::runs(const std::string& name) const {
+  return history(name).map([](const std::vector<PastRun>& all) {
+    std::vector<Run> kept;
+    for (const PastRun& past : all) {
+      if (!past.deleted) kept.push_back(past.run);
+    }
+    return kept;
+  });
+}
+
+Result<Run> Reader::run(const std::string& name, const std::optional<std::string>& run) const {
+  if (!run) return runs(name).map([](const std::vector<Run>& all) { return all.back(); });
+  Result<RunInfo> info = read_run_info(*store_, {name, *run});
+  if (!info && info.error().code == Code::kNotFound) {
+    return fail(Code::kNotFound, "the store has no run '{}' of simulation '{}'", *run, name);
+  }
+  if (!info) return fail(info.error());
+  Run found(store_, std::move(*info));
+  const Result<bool> deleted = found.deleted();
+  if (!deleted) return fail(deleted.error());
+  if (*deleted) return fail(Code::kNotFound, "{} has been deleted", to_string(found.id()));
+  return found;
+}
+
+Result<Run> Reader::unambiguous_run(const std::string& name, const std::optional<std::string>& run) const {
+  if (run) return this->run(name, run);
+  const Result<std::vector<Run>> all = runs(name);
+  if (!all) return fail(all.error());
+  if (all->size() > 1) {
+    return fail(Code::kInvalid, "'{}' has {} runs, which `tidepool ls` lists: name one with --run", name,
+                all->size());
+  }
+  return all->front();
+}
+
+Result<std::vector<TimelinePart>> Reader::timeline(const std::string& name) const {
+  return history(name).and_then(tenures_in).and_then(parts_of);
+}
+
+}  // namespace tp

@@ -1,0 +1,236 @@
+#include "results/reader/removal.hpp"
+
+#include "common/format/layout.hpp"
+#include "common/store/ballast.hpp"
+#include "common/store/keys.hpp"
+#include "common/store/run_files.hpp"
+#include "results/reader/published.hpp"
+
+namespace tp {
+namespace {
+
+Result<> remove_files(Store& store, const RunId& run, StepIndex step, Removed& removed) {
+  const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(run, step));
+  if (!files) return fail(files.error());
+  for (const StoreEntry& file : *files) {
+    if (file.is_folder) continue;
+    if (Result<> done = store.remove(layout::step_file(run, step, file.name)); !done) return done;
+    removed.bytes += file.size;
+  }
+  return {};
+}
+
+// The oldest step's first.
+Result<> remove_files(const Run& run, const StepRange& steps, Removed& removed) {
+  const Result<std::vector<StoreEntry>> folders = run.store().list(layout::steps_folder(run.id()));
+  if (!folders) return fail(folders.error());
+  for (const StoreEntry& folder : *folders) {
+    const std::optional<StepIndex> step = layout::number_in(folder.name);
+    if (!step || !steps.has(*step)) continue;
+    if (Result<> done = remove_files(run.store(), run.id(), *step, removed); !done) return done;
+  }
+  return {};
+}
+
+Result<> remove_numbered(const Run& run, const std::string& folder, Removed& removed) {
+  const Result<std::vector<StoreEntry>> files = run.store().list(folder);
+  if (!files) return fail(files.error());
+  for (const auto& [name, size, is_folder] : *files) {
+    if (is_folder || !layout::number_in(name)) continue;
+    if (Result<> done = run.store().remove(fmt::format("{}/{}", folder, name)); !done) return done;
+    removed.bytes += size;
+  }
+  return {};
+}
+
+using ManifestSizes = std::map<uint64_t, uint64_t>;
+
+bool has_tombstone(const ManifestSizes& sizes, StepIndex step) {
+  return sizes.contains(step) && sizes.at(step) == 0;
+}
+
+// They only tell empty ones from others.
+Result<ManifestSizes> probe_manifests(const Run& run, const StepRange& steps) {
+  ManifestSizes sizes;
+  for (StepIndex step = steps.from; step < steps.to; ++step) {
+    const Result<Buffer> start = run.store().read(layout::manifest(run.id(), step), 0, 1);
+    if (!start && start.error().code != Code::kNotFound) return fail(start.error());
+    if (start) sizes[step] = start->size();
+  }
+  return sizes;
+}
+
+Result<> write_tombstones(const Run& run, const StepRange& steps, const ManifestSizes& sizes) {
+  Store& store = run.store();
+  if (Result<> marked = mark_deleted(store, run.id(), steps); !marked) return marked;
+  for (StepIndex step = steps.from; step < steps.to; ++step) {
+    if (has_tombstone(sizes, step)) continue;
+    if (Result<> done = store.put(layout::manifest(run.id(), step), {}); !done) return done;
+  }
+  // A tombstone from an interrupted attempt may be visible and not yet durable.
+  return store.sync(layout::manifest_folder(run.id()));
+}
+
+Result<> write_tombstones(const Run& run, const StepRange& steps) {
+  if (steps.from >= steps.to) return {};
+  return list_numbered(run.store(), layout::manifest_folder(run.id()))
+      .and_then([&](const ManifestSizes& sizes) { return write_tombstones(run, steps, sizes); });
+}
+
+Result<> remove_intact_mark(const Run& run) {
+  const std::string key = intact_mark(run.info());
+  return run.store().remove(key).and_then([&] { return run.store().sync(folder_of(key)); });
+}
+
+// For a run of an earlier release that has no mark to spare, in a full store. A step reads as damaged until
+// its deletion is recorded, so that is tried after each.
+Result<> remove_unmarked(const Run& run, const StepRange& steps, const StepRange& published,
+                         Removed& removed) {
+  Result<> written;
+  for (StepIndex step = published.from; step < published.to; ++step) {
+    const uint64_t freed = removed.bytes;
+    if (Result<> done = remove_files(run.store(), run.id(), step, removed); !done) return done;
+    if (removed.bytes == freed && step + 1 < published.to) continue;
+    written = write_tombstones(run, published);
+    if (written) break;
+  }
+  if (!written) {
+    removed.unrecorded = written.error();
+    removed.unrecorded->message +=
+        ". Until then they read as damaged, since an earlier release declared the run";
+  }
+  return remove_files(run, steps, removed);
+}
+
+// Only once no step depends on its absence.
+Result<> restore_intact_mark(const Run& run) {
+  Store& store = run.store();
+  const Result<bool> intact = is_intact(store, run.info());
+  if (!intact || *intact) return intact.map([](bool /*intact*/) {});
+  const Result<StepRange> cleared = cleared_steps(store, run.info());
+  if (!cleared) return fail(cleared.error());
+  const Result<std::map<uint64_t, uint64_t>> sizes = list_numbered(store, layout::manifest_folder(run.id()));
+  if (!sizes) return fail(sizes.error());
+  if (std::ranges::any_of(*sizes,
+                          [&](const auto& item) { return cleared->has(item.first) && item.second > 0; }))
+    return {};
+  return intact_mark_contents(store, run.info()).and_then([&](const std::optional<Buffers>& mark) {
+    return mark ? store.create(intact_mark(run.info()), *mark).map([](bool /*created*/) {}) : Result<>();
+  });
+}
+
+// Deletes the published steps in `steps`, and the files of all in it. `listed` is from list_steps().
+Result<> remove(const Run& run, const std::vector<StepState>& listed, const StepRange& steps,
+                Removed& removed) {
+  const StepRange published{steps.from, std::min<StepIndex>(steps.to, listed.size())};
+  for (StepIndex step = published.from; step < published.to; ++step)
+    removed.steps += listed[step] == StepState::kDeleted ? 0 : 1;
+  Result<> written = write_tombstones(run, published);
+  if (!written) {  // The store may be full.
+    if (steps.from < first_unneeded(run.store(), run.declaration()).value_or(1)) return written;
+    const Result<std::optional<Buffers>> mark = intact_mark_contents(run.store(), run.info());
+    if (mark && !*mark && written.error().code == Code::kNoSpace)
+      return remove_unmarked(run, steps, published, removed);
+    if (!mark || !*mark || !remove_intact_mark(run)) return written;  // See cleared_steps().
+  }
+  if (Result<> done = remove_files(run, steps, removed); !done) return done;
+  if (!written) written = write_tombstones(run, published);
+  if (written) {
+    // The steps are deleted either way. If others have taken the room meanwhile, the next deletion does it.
+    std::ignore = restore_intact_mark(run);
+    return {};
+  }
+  removed.unrecorded = written.error();
+  return remove_intact_mark(run);  // Another deletion may have put it back meanwhile.
+}
+
+}  // namespace
+
+Result<Removed> remove_steps(const Run& run, int64_t before) {
+  const Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
+  if (!listed) return fail(listed.error());
+  const Result<StepIndex> unneeded = first_unneeded(run.store(), run.declaration());
+  if (!unneeded) return fail(unneeded.error());
+  const Result<StepIndex> kept = run.numbering().index_from(before);
+  if (!kept) return fail(kept.error());
+  const StepRange steps{*unneeded, std::min<StepIndex>(*kept, listed->size())};
+  Removed removed{.kept_first = steps.to > 0 && steps.from > 0};
+  return remove(run, *listed, steps, removed).map([&] { return removed; });
+}
+
+Result<Removed> remove_published(const Run& run, const StepRange& steps, bool are_oldest) {
+  Removed removed;
+  if (steps.from >= steps.to) return removed;
+  const Result<ManifestSizes> sizes = probe_manifests(run, steps);
+  if (!sizes) return fail(sizes.error());
+  // The caller may have opened the run long ago, and a namesake's steps must stay.
+  const Result<bool> is_there = is_in_store(run.store(), run.id());
+  if (!is_there || !*is_there) return fail(is_there ? removed_error(run.id()) : is_there.error());
+  Result<> done = write_tombstones(run, steps, *sizes);
+  if (!done && are_oldest && done.error().code == Code::kNoSpace) {
+    return list_steps(run.store(), run.info())
+        .and_then([&](const std::vector<StepState>& listed) { return remove(run, listed, steps, removed); })
+        .map([&] { return removed; });
+  }
+  for (StepIndex step = steps.from; done && step < steps.to; ++step) {
+    removed.steps += has_tombstone(*sizes, step) ? 0 : 1;
+    done = remove_files(run.store(), run.id(), step, removed);
+  }
+  return done.map([&] { return removed; });
+}
+
+Result<Removed> remove_stored_so_far(const Run& run) {
+  const Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
+  if (!listed) return fail(listed.error());
+  // If even that finds no room, a later call leaves it.
+  std::ignore = run.store().put(layout::deleting(run.id()), {});
+  Removed removed;
+  const Result<StepIndex> unneeded = first_unneeded(run.store(), run.declaration());
+  if (!unneeded) return fail(unneeded.error());
+  const StepRange steps{*unneeded, UINT64_MAX};
+  return remove(run, *listed, steps, removed).map([&] { return removed; });
+}
+
+Result<Removed> remove_run(const Run& run) {
+  const Result<bool> closed = run.closed();
+  if (!closed) return fail(closed.error());
+  if (!*closed) {
+    return fail(Code::kInvalid,
+                "{} is still open: close it with `tidepool close` first. If that waits for a full store, "
+                "repeat this command with the pool's folder or file in place of the store",
+                to_string(run.id()));
+  }
+  const Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
+  if (!listed) return fail(listed.error());
+  Removed removed;
+  const Result<StepIndex> unneeded = first_unneeded(run.store(), run.declaration());
+  if (!unneeded) return fail(unneeded.error());
+  const StepIndex first = *unneeded;
+  Result<> done = remove(run, *listed, {first, UINT64_MAX}, removed);
+  if (done && removed.unrecorded) {
+    return fail(Code::kUnavailable,
+                "deleted {} steps and freed {} bytes, but {} is still listed, since the store takes no write "
+                "yet. Repeat the command once it does: {}",
+                removed.steps, removed.bytes, to_string(run.id()), removed.unrecorded->message);
+  }
+  if (done && first > 0) done = remove(run, *listed, {0, first}, removed);
+  if (done && !listed->empty()) done = run.store().put(layout::supersedes(run.id()), {});
+  // Last, so that a run stays listed for as long as it takes up room.
+  if (done) done = run.store().put(layout::deleted(run.id()), {});
+  // Packs may have landed meanwhile. The writer of any later one sees the mark, and removes it.
+  if (done) done = remove_files(run, {0, UINT64_MAX}, removed);
+  if (done && run.declaration().writers > 0)
+    done = remove_numbered(run, layout::attribute_folder(run.id()), removed);
+  if (done) done = remove_numbered(run, layout::digest_folder(run.id()), removed);
+  // It may have been this run's. Helpers put back what others need.
+  if (done) std::ignore = drop_step_ballast(run.store());
+  return done.map([&] { return removed; });
+}
+
+Result<> restore_older_runs(const Run& run) {
+  return run.store().remove(layout::supersedes(run.id())).and_then([&] {
+    return run.store().sync(layout::run_folder(run.id()));
+  });
+}
+
+}  // namespace tp

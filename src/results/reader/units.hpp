@@ -1,0 +1,29 @@
+// Readers of CF files, xarray among them, convert values by their units' text. They take any units with
+// "since" for a date's, and fail if they are not, and they round values in such as "seconds" to durations.
+#pragma once
+
+#include "common/format/declaration.hpp"
+
+namespace tp {
+
+// True for "s since ignition", and false for "days since 2000-01-01" and "m".
+bool is_undated(const FieldSpec& field);
+
+// The field's units, in words from which such a reader makes dates if they name one, and otherwise leaves the
+// values alone. To UDUNITS they mean the same: "after" is "since", and "second" is "seconds".
+std::string cf_units(const FieldSpec& field);
+
+// What the steps' times count, from the run's attributes `time_units` and `calendar`.
+struct TimeScale {
+  std::string units;
+  std::string calendar;
+  bool has_bounds = false;  // The steps are windows, and the dataset has their kTimeBounds.
+  bool operator==(const TimeScale&) const = default;
+
+  // A field with those units and that calendar, for the calls above.
+  [[nodiscard]] FieldSpec as_field() const;
+};
+
+TimeScale time_scale_of(const Attributes& of_run);
+
+}  // namespace tp
