@@ -30,7 +30,7 @@ TEST_F(OneSeat, AnEndingWaitsForItsOwnParts) {
   const Record record = must(decode_record(join(must(order.record_to_stage(ending(0, 10))))));
   EXPECT_EQ(record.header.digest, ending(0, 10).digest);
   EXPECT_THAT(record.header.part->earlier.at(0).holders, testing::ElementsAre(5, 6));
-  EXPECT_EQ(record.header.part->earlier.at(0).seal, 77);
+  EXPECT_EQ(record.header.part->earlier.at(0).signature, 77);
 }
 
 TEST_F(OneSeat, AnEndingIsNotStagedIfAClosedRunRefusedItsPart) {

@@ -1,6 +1,8 @@
 """The table of modules in the architecture page is complete, and dependencies run down it."""
 
 import re
+from collections import defaultdict
+from collections.abc import Iterator
 
 from support.build import ROOT
 
@@ -20,6 +22,29 @@ def test_a_module_includes_only_those_after_it():
               for used in re.findall(r'^#include "(\w+/\w+)/', file.read_text(), re.MULTILINE)
               if used in MODULES[:place]]
     assert not upward
+
+
+def types_defined_in(source: str) -> Iterator[str]:
+    """The full names of the types that have external linkage. It relies on clang-format's layout."""
+    namespaces: list[str] = []
+    for line in source.splitlines():
+        if opened := re.fullmatch(r"namespace ?([\w:]*) \{", line):
+            namespaces.append(opened[1])
+        elif line.startswith("}  // namespace"):
+            namespaces.pop()
+        elif defined := re.match(r"(?:struct|class|union|enum class|enum) (?:\[\[\w+]] )?(\w+)(?: final)? [:{]", line):
+            if all(namespaces):
+                yield "::".join([*namespaces, defined[1]])
+
+
+def test_no_two_files_define_one_type():
+    """No compiler says so, and the linker would give both types the inline functions of one."""
+    files = defaultdict(set)
+    for file in [*SOURCES.rglob("*.[ch]pp"), *(ROOT / "tests").rglob("*.hpp")]:
+        for name in types_defined_in(file.read_text()):
+            files[name].add(str(file.relative_to(ROOT)))
+    assert "tp::Node" in files
+    assert not {name: places for name, places in files.items() if len(places) > 1}
 
 
 def test_no_two_messages_have_one_type():

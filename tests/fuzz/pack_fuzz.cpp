@@ -1,11 +1,11 @@
 // The input is a pack's index. Its records go on to be assembled, as a helper would.
 #include "format/samples.hpp"
-#include "fuzz/sealed.hpp"
+#include "fuzz/enveloped.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tp;
   static const Declaration declaration = sample_declaration();
-  const Buffer pack = sealed(FileKind::kPackIndex, data, size);
+  const Buffer pack = enveloped(FileKind::kPackIndex, data, size);
   if (!decode_pack_index(pack.span())) return 0;
   std::vector<PackedRecord> records = packed("a.pack", pack);
   std::erase_if(records, [](const PackedRecord& record) {

@@ -2,7 +2,7 @@
 // the manifest, a file of attributes, or one of the three envelopes of the index's first section.
 #include "common/format/step_index.hpp"
 #include "common/store/lasting_attributes.hpp"
-#include "fuzz/sealed.hpp"
+#include "fuzz/enveloped.hpp"
 #include "publish/whole_samples.hpp"
 
 namespace tp {
@@ -19,7 +19,7 @@ void read_sections(const Manifest& manifest, const Buffer& index) {
 void assemble(const whole_samples::TinyStep& step, PartSum sum) {
   Result<StepDraft> draft = whole_samples::draft_of(step.run, step.entries, std::move(sum));
   if (!draft || draft->fault) return;
-  const Buffer index = join(seal_index(draft->manifest, draft->index, "0.index"));
+  const Buffer index = join(finish_index(draft->manifest, draft->index, "0.index"));
   if (check_manifest(step.run, draft->manifest)) read_sections(draft->manifest, index);
 }
 
@@ -41,7 +41,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tp;
   static const whole_samples::TinyStep step;
   if (size == 0) return 0;
-  const auto input = [&](FileKind kind) { return sealed(kind, data + 1, size - 1); };
+  const auto input = [&](FileKind kind) { return enveloped(kind, data + 1, size - 1); };
   if (data[0] == 3) {
     if (auto sum = decode_part_sum(input(FileKind::kPartSum).span(), step.headers))
       assemble(step, std::move(*sum));

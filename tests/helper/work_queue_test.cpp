@@ -14,7 +14,9 @@ class WorkQueueTest : public testing::Test {
   WorkQueue::Ticket& join(std::function<bool()> is_urgent) {
     return tickets.emplace_back(queue, called, std::move(is_urgent));
   }
-  [[nodiscard]] auto turns() const { return std::ranges::count_if(tickets, &WorkQueue::Ticket::has_turn); }
+  [[nodiscard]] auto permits() const {
+    return std::ranges::count_if(tickets, &WorkQueue::Ticket::has_permit);
+  }
 
   std::unique_ptr<EventLoop> loop = EventLoop::create();
   Bell called{*loop};
@@ -24,12 +26,12 @@ class WorkQueueTest : public testing::Test {
 
 TEST_F(WorkQueueTest, IsBoundedAndUrgentWorkPassesTheRest) {
   for (int i = 0; i < 1000; ++i) join([] { return false; });
-  EXPECT_EQ(turns(), 2);
-  EXPECT_TRUE(join([] { return true; }).has_turn());
-  EXPECT_FALSE(join([] { return true; }).has_turn());
+  EXPECT_EQ(permits(), 2);
+  EXPECT_TRUE(join([] { return true; }).has_permit());
+  EXPECT_FALSE(join([] { return true; }).has_permit());
   tickets.pop_front();
-  EXPECT_TRUE(std::next(tickets.begin())->has_turn());
-  EXPECT_EQ(turns(), 3);
+  EXPECT_TRUE(std::next(tickets.begin())->has_permit());
+  EXPECT_EQ(permits(), 3);
 }
 
 TEST_F(WorkQueueTest, WorkThatBecomesUrgentWhileItWaitsGetsATurn) {
@@ -45,8 +47,8 @@ TEST_F(WorkQueueTest, WorkThatBecomesUrgentWhileItWaitsGetsATurn) {
   Scope scope;
   scope.spawn(wait());
   loop->run();
-  EXPECT_TRUE(last.has_turn());
-  EXPECT_EQ(turns(), 2);
+  EXPECT_TRUE(last.has_permit());
+  EXPECT_EQ(permits(), 2);
 }
 
 }  // namespace

@@ -79,7 +79,7 @@ class VerifyWholeSteps : public ForgedRun, public testing::WithParamInterface<Lo
     StepDraft draft = draft_whole_step(counted, 0, packed, sum).value();
     ASSERT_FALSE(draft.fault) << draft.fault->message;
     if (change) change(draft);
-    EXPECT_TRUE(store->put(key_of("a.index"), seal_index(draft.manifest, draft.index, "a.index")));
+    EXPECT_TRUE(store->put(key_of("a.index"), finish_index(draft.manifest, draft.index, "a.index")));
     EXPECT_TRUE(store->put(layout::manifest(run.id, 0), {encode_manifest(draft.manifest)}));
   }
 

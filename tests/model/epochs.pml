@@ -14,7 +14,7 @@
 #define SEAL_NEEDS_QUORUM 7
 #define DISTRUST_RESTARTED 8
 #define FORGOTTEN_IS_NO_SEAL 9
-#define UNIQUE_TURNS 10
+#define UNIQUE_ROUNDS 10
 #define PROMISE_IS_KEPT 11
 #define WITNESS_IS_LISTED 12
 #define ADOPT_ACCEPTED 13
@@ -47,7 +47,7 @@
 #define UNPROVED_ARE_KEPT 40
 #define LOSER_STAYS_OUT 41
 
-/* Bounds. Each proposer has one ballot and a digest of its own, and each driver has one turn. */
+/* Bounds. Each proposer has one ballot and a digest of its own, and each driver has one round. */
 #ifndef RESIZES /* 1: the setting changes, so any epoch may bear one failure fewer. */
 #define RESIZES 0
 #endif
@@ -111,15 +111,15 @@ typedef Copy {
   unsigned digest : 2;
   unsigned disk_ballot : 2;
   unsigned disk_digest : 2;
-  unsigned turn : 2;     /* The link's register. A copy that has promised a turn is sealed. */
-  unsigned accepted_turn : 2;
+  unsigned round : 2;     /* The link's register. A copy that has promised a round is sealed. */
+  unsigned accepted_round : 2;
   unsigned accepted : 2;
   unsigned carries : 1   /* Has synced that its epoch is decided. */
 }
 Copy copies[EPOCHS * HELPERS];
 #define copy(e, h) copies[(e) * HELPERS + (h)]
 #define holds(e, h) (copy(e, h).standing == INTACT || copy(e, h).standing == RESTARTED)
-#define voting(e, h) (copy(e, h).standing == INTACT && copy(e, h).turn == 0)
+#define voting(e, h) (copy(e, h).standing == INTACT && copy(e, h).round == 0)
 
 byte names[EPOCHS];          /* None: parked. */
 byte smaller;
@@ -172,12 +172,12 @@ inline install(e, h) {
 inline blank(e, h, becomes) {
   copy(e, h).standing = becomes; copy(e, h).promised = 0; copy(e, h).ballot = 0; copy(e, h).digest = 0;
   copy(e, h).disk_ballot = 0; copy(e, h).disk_digest = 0;
-  copy(e, h).turn = 0; copy(e, h).accepted_turn = 0; copy(e, h).accepted = 0; copy(e, h).carries = 0
+  copy(e, h).round = 0; copy(e, h).accepted_round = 0; copy(e, h).accepted = 0; copy(e, h).carries = 0
 }
 
-#define TURN (keeps(UNIQUE_TURNS) -> me : 1)
+#define ROUND (keeps(UNIQUE_ROUNDS) -> me : 1)
 #define may_take(h) \
-  (!has(left, h) && copy(old, h).standing != RETIRED && (copy(old, h).turn <= TURN || drops(PROMISE_IS_KEPT)))
+  (!has(left, h) && copy(old, h).standing != RETIRED && (copy(old, h).round <= ROUND || drops(PROMISE_IS_KEPT)))
 
 /* Whether the promises, or the accepts, of these members count. */
 #define enough_intact(set) \
@@ -197,15 +197,15 @@ inline seal(h) {
   :: copy(old, h).standing == RESTARTED && DISCARDS > 0 && keeps(WITNESS_IS_LISTED) -> doubted = doubted | unlisted | forgotten
   :: else
   fi;
-  copy(old, h).turn = TURN; copy(old, h).promised = 0;
+  copy(old, h).round = ROUND; copy(old, h).promised = 0;
   promisers[me] = promisers[me] | only(h); heard = heard | only(h);
   if
   :: copy(old, h).standing == INTACT || drops(DISTRUST_RESTARTED) && holds(old, h) -> intact = intact | only(h)
   :: else
   fi;
   if
-  :: keeps(ADOPT_ACCEPTED) && copy(old, h).accepted_turn > latest ->
-     latest = copy(old, h).accepted_turn; e = copy(old, h).accepted
+  :: keeps(ADOPT_ACCEPTED) && copy(old, h).accepted_round > latest ->
+     latest = copy(old, h).accepted_round; e = copy(old, h).accepted
   :: else
   fi;
   if :: is_left_out(old, h) :: else -> read_vote(old, h) fi
@@ -306,7 +306,7 @@ proctype driver(byte me) {
        :: else -> stop()
        fi;
        if :: !holds(old, h) -> copy(old, h).standing = BLANK :: else fi;
-       copy(old, h).turn = TURN; copy(old, h).accepted_turn = TURN; copy(old, h).accepted = e;
+       copy(old, h).round = ROUND; copy(old, h).accepted_round = ROUND; copy(old, h).accepted = e;
        heard = heard | only(h); promisers[me] = without(promisers[me], h); h = 0;
        if
        :: suffices(heard) || drops(ACCEPTS_MUST_SUFFICE) && size(heard) >= majority(old) -> decide(old, e); stop()

@@ -14,8 +14,8 @@ inline restart(h, disk, revived) {
       :: else ->
          copy(e, h).ballot = copy(e, h).disk_ballot; copy(e, h).digest = copy(e, h).disk_digest;
          copy(e, h).promised = 0;
-         if :: drops(ACCEPT_IS_SYNCED) -> copy(e, h).accepted_turn = 0; copy(e, h).accepted = 0 :: else fi;
-         copy(e, h).turn = copy(e, h).accepted_turn;
+         if :: drops(ACCEPT_IS_SYNCED) -> copy(e, h).accepted_round = 0; copy(e, h).accepted = 0 :: else fi;
+         copy(e, h).round = copy(e, h).accepted_round;
          if :: keeps(RESTART_SEALS) && copy(e, h).standing == INTACT -> copy(e, h).standing = RESTARTED :: else fi
       fi;
       promisers[e] = without(promisers[e], h)

@@ -16,7 +16,7 @@
 #define FAR_AHEAD (keeps(NUMBERED_FAR_AHEAD) -> 2 : NEXT)
 
 byte forgotten, voters; /* Of one block. */
-byte turn[MEMBER_COUNT], accepted_turn[MEMBER_COUNT], accepted[MEMBER_COUNT];
+byte round[MEMBER_COUNT], accepted_round[MEMBER_COUNT], accepted[MEMBER_COUNT];
 
 /* Successors, each named by the driver that made it. */
 byte number[3], acceptors[3];
@@ -50,9 +50,9 @@ proctype driver(byte me) {
        pick(h, MEMBERS & ~heard & ~lost);
        if
        :: has(forgotten, h) -> lost = lost | only(h)
-       :: !has(forgotten, h) && turn[h] <= me ->
-          turn[h] = me; heard = heard | only(h);
-          if :: keeps(ADOPT_ACCEPTED) && accepted_turn[h] > latest -> latest = accepted_turn[h]; e = accepted[h] :: else fi
+       :: !has(forgotten, h) && round[h] <= me ->
+          round[h] = me; heard = heard | only(h);
+          if :: keeps(ADOPT_ACCEPTED) && accepted_round[h] > latest -> latest = accepted_round[h]; e = accepted[h] :: else fi
        :: else -> stop()
        fi;
        h = 0;
@@ -74,10 +74,10 @@ proctype driver(byte me) {
   :: atomic { /* `heard` are now those that have accepted. */
        !suffices(heard) -> pick(h, MEMBERS & ~heard & ~lost);
        if
-       :: has(forgotten, h) || turn[h] > me || !has(promisers, h) && accepted[h] != 0 && accepted[h] != e -> stop()
+       :: has(forgotten, h) || round[h] > me || !has(promisers, h) && accepted[h] != 0 && accepted[h] != e -> stop()
        :: else
        fi;
-       turn[h] = me; accepted_turn[h] = me; accepted[h] = e; heard = heard | only(h); h = 0
+       round[h] = me; accepted_round[h] = me; accepted[h] = e; heard = heard | only(h); h = 0
      }
   :: atomic { /* Handover::conclude */
        suffices(heard) ->

@@ -1,6 +1,6 @@
 /* Ranks send one block, retry it with the same or other bytes, and give up at any moment, while the uplinks and
  * helpers that they left carry on. An uplink may die, or be paused for any time. A rank may commit with any ballot,
- * as a late STAGED or a dishonest client would. Follows Session::send, Uplink, Intake, Seals, CommitDesk and Proposer,
+ * as a late STAGED or a dishonest client would. Follows Session::send, Uplink, Intake, Signer, CommitDesk and Proposer,
  * over one configuration. epochs.pml has the syncs and handovers. */
 #include "promises.pml"
 
@@ -14,8 +14,8 @@
 #define FINISHER_HAS_NO_VALUE 8
 #define RECEIPT_AFTER_SYNC 9
 #define RECEIPTS_OF_TWO_DISKS 10
-#define COMMIT_NEEDS_SEAL 11
-#define SEAL_NAMES_DIGEST 12
+#define COMMIT_NEEDS_SIGNATURE 11
+#define SIGNATURE_NAMES_DIGEST 12
 #define UPLINK_NEVER_COMMITS 13
 
 #ifndef RANKS
@@ -40,7 +40,7 @@ byte value[MEMBER_COUNT];     /* The digest of each member's vote, 1 or 2. */
 byte bound[BALLOTS + 1];      /* The digest that each ballot's proposer chose. */
 byte yes[2 * BALLOTS];        /* The members that have accepted each ballot with each digest. */
 byte accepting[3];            /* By digest: ballots whose Accept is on the way, for ever, less 1. */
-byte sealed;                  /* Ballots that a proposer has given out as STAGED, less 1. */
+byte signed_ballots;          /* Ballots that a proposer has given out as STAGED, less 1. */
 byte saved;                   /* The digest that a quorum has accepted. */
 byte disks[3];                /* By digest: how many have synced its record, and given a receipt. */
 byte wanted[RANKS];           /* Digests that a rank has offered and has not been refused since. */
@@ -56,12 +56,12 @@ byte commit_ballots[ATTEMPTS]; /* Ballots under which helpers have proposed its 
 #define chosen(ballot, d) (size(yes_to(ballot, d)) >= MAJORITY)
 #define anyone_wants(d) has(wanted[0] | wanted[RANKS - 1], d)
 
-/* Seals::holders_of. A sender can ask one disk for two receipts. */
+/* Signer::holders_of. A sender can ask one disk for two receipts. */
 #define receipts(d) (disks[d] + drops(RECEIPT_AFTER_SYNC) + (drops(RECEIPTS_OF_TWO_DISKS) && disks[d] > 0))
 #define shows_its_copies(d) (receipts(d) >= COPIES || drops(PREPARE_NEEDS_RECEIPTS))
-/* Seals::is_genuine */
+/* Signer::is_genuine */
 #define is_genuine(ballot, d) \
-  (drops(COMMIT_NEEDS_SEAL) || has(sealed, ballot - 1) && (bound[ballot] == d || drops(SEAL_NAMES_DIGEST)))
+  (drops(COMMIT_NEEDS_SIGNATURE) || has(signed_ballots, ballot - 1) && (bound[ballot] == d || drops(SIGNATURE_NAMES_DIGEST)))
 
 /* Phase 1 with any majority and any unused ballot. Leaves `ballot` 0 if it fails or finds nothing to propose. */
 inline prepare(own) {
@@ -117,7 +117,7 @@ proctype pool(byte t) {
        staged[t] = ballot;
        if
        :: ballot != 0 && (bound[ballot] != digest[t] || drops(ONLY_COMMIT_SAVES)) -> propose(ballot, bound[ballot])
-       :: ballot != 0 && bound[ballot] == digest[t] -> sealed = sealed | only(ballot - 1)
+       :: ballot != 0 && bound[ballot] == digest[t] -> signed_ballots = signed_ballots | only(ballot - 1)
        :: ballot == 0
        fi;
        ballot = 0
@@ -127,7 +127,7 @@ proctype pool(byte t) {
        if :: drops(UPLINK_NEVER_COMMITS) -> propose(staged[t], bound[staged[t]]) :: else fi;
        staged[t] = 0
      }
-  :: atomic { /* CommitBlocks, through any uplink and helper, after a rival has outbid the sealed ballot. */
+  :: atomic { /* CommitBlocks, through any uplink and helper, after a rival has outbid the signed ballot. */
        committed[t] && size(commit_ballots[t]) <= HELPERS_PER_COMMIT -> prepare(digest[t]);
        if
        :: ballot != 0 -> propose(ballot, bound[ballot]); commit_ballots[t] = commit_ballots[t] | only(ballot - 1)

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "common/net/event_loop.hpp"
+#include "support/scratch_folder.hpp"
 
 namespace tp {
 
@@ -47,16 +48,5 @@ inline std::string noise(size_t size, uint64_t seed = 1) {
   for (char& byte : bytes) byte = static_cast<char>(random());
   return bytes;
 }
-
-struct ScratchFolder {
-  explicit ScratchFolder(const std::filesystem::path& parent = std::filesystem::temp_directory_path())
-      : path(parent / ("tidepool-test-" + key_to_hex(random_key()).substr(0, 12))) {
-    std::filesystem::create_directory(path);
-  }
-  ScratchFolder(const ScratchFolder&) = delete;
-  ScratchFolder& operator=(const ScratchFolder&) = delete;
-  ~ScratchFolder() { std::filesystem::remove_all(path); }
-  std::filesystem::path path;
-};
 
 }  // namespace tp

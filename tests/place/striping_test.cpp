@@ -30,7 +30,7 @@ class Stripes : public test::ScriptedPool {
     if (is_ready) waitlist.supply(block, Buffer(std::move(bytes)));
   }
 
-  // The helpers take all that is offered, at once. A receipt's seal is its record's slot.
+  // The helpers take all that is offered, at once. A receipt's signature is its record's slot.
   void serve() {
     for (int idle = 0; idle < 3; ++idle) {
       waitlist.pump();
@@ -44,14 +44,14 @@ class Stripes : public test::ScriptedPool {
     PieceAnswer answer{.domain = domain};
     for (const uint64_t size : offer.piece.records)
       answer.blocks.push_back(
-          PerBlock<Receipts>::of(Receipts{{.disk = domain, .seal = size % 1024, .failures = failures}}));
+          PerBlock<Receipts>::of(Receipts{{.disk = domain, .signature = size % 1024, .failures = failures}}));
     if (!offer.piece.stripe.empty()) {
       answer.blocks.pop_back();
       std::set<uint64_t> disks{domain};
       parities.emplace_back();
       for (const Receipt& receipt : offer.piece.stripe) {
         EXPECT_TRUE(disks.insert(receipt.disk).second);
-        parities.back().insert(receipt.seal);
+        parities.back().insert(receipt.signature);
       }
     }
     offer.caller.reply(answer);

@@ -20,8 +20,8 @@ struct Holder : FakeNode {
   IntakeLoad load = IntakeLoad::kPressed;  // While it is.
   Copier copier{node};
   Depot depot;
-  Seals seals{{}};
-  Intake intake{node, depot, copier, seals, [](const RunId& /*run*/) {}};
+  Signer signer{{}};
+  Intake intake{node, depot, copier, signer, [](const RunId& /*run*/) {}};
 };
 
 }  // namespace tp::testing

@@ -62,7 +62,7 @@ struct TinyStep {
   std::vector<PackEntry> entries = decode_pack_index(pack[0].span()).value();
   std::vector<const RecordHeader*> headers{&entries[0].header, &entries[1].header};
   StepDraft draft = draft_of(run, entries, decode_part_sum(pack[1].span(), headers).value()).value();
-  Buffer index = join(seal_index(draft.manifest, draft.index, "0.index"));
+  Buffer index = join(finish_index(draft.manifest, draft.index, "0.index"));
 };
 
 }  // namespace tp::whole_samples

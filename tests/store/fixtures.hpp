@@ -8,18 +8,9 @@
 #include "common/store/keys.hpp"
 #include "common/store/open.hpp"
 #include "format/expect.hpp"
+#include "support/scratch_folder.hpp"
 
 namespace tp {
-
-struct ScratchFolder {
-  ScratchFolder() { std::filesystem::create_directory(path); }
-  ScratchFolder(const ScratchFolder&) = delete;
-  ScratchFolder& operator=(const ScratchFolder&) = delete;
-  ~ScratchFolder() { std::filesystem::remove_all(path); }
-  std::string operator/(std::string_view name) const { return path / name; }
-
-  const std::filesystem::path path = std::filesystem::temp_directory_path() / ("tidepool-" + random_name());
-};
 
 inline Buffers text(std::string contents) { return {Buffer(std::move(contents))}; }
 

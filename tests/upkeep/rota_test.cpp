@@ -29,10 +29,10 @@ TEST(Rota, QuietRunsCostFewVisits) {
 TEST(Rota, NewsDuringAVisitBringsAnother) {
   Rota rota;
   rota.add("a", kStart);
-  const Rota::Turn turn = rota.take();
+  const Rota::Assignment assignment = rota.take();
   rota.wake("a", std::nullopt, kStart);
   EXPECT_EQ(rota.next_due(), Instant::max());
-  rota.give_back(turn.note, {.is_over = true}, kStart);
+  rota.give_back(assignment.note, {.is_over = true}, kStart);
   EXPECT_LT(rota.next_due(), kStart + 1s);
 }
 

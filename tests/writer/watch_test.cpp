@@ -20,7 +20,7 @@ class LargeJob : public testing::Test {
   LargeJob() {
     for (uint32_t rank = 0; rank < kRanks; ++rank) {
       Watch& watch = ranks_.emplace_back(declaration_, Launch{"r", rank, kRanks},
-                                         std::make_shared<Presence>(), mix(rank, 1), kStart);
+                                         std::make_shared<Attendance>(), mix(rank, 1), kStart);
       EXPECT_FALSE(watch.answered(watch.question(), RunProgress{}, kStart));
       watch.took({1, rank});
     }

@@ -26,8 +26,8 @@ struct EarlierPart {
   Digest digest;
   // The pool's word that it was staged, and on which incarnations. These two are in no digest.
   std::vector<uint64_t> holders;
-  uint64_t seal = 0;
-  MSGPACK_DEFINE(digest, holders, seal)
+  uint64_t signature = 0;
+  MSGPACK_DEFINE(digest, holders, signature)
 };
 
 // What a part's header has beyond a block's.

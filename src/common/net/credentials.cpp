@@ -24,7 +24,9 @@ std::string derive_token_id(const Key& token_key) {
   return key_to_hex(net::authenticate(token_key, net::Purpose::kTokenId, {})).substr(0, 32);
 }
 
-Key derive_seal_key(const Key& pool_key) { return net::authenticate(pool_key, net::Purpose::kSeals, {}); }
+Key derive_signing_key(const Key& pool_key) {
+  return net::authenticate(pool_key, net::Purpose::kSignatures, {});
+}
 
 std::string derive_pool_id(const Key& pool_key, std::string_view detail) {
   return key_to_hex(net::authenticate(pool_key, net::Purpose::kPoolId, detail));

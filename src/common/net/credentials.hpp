@@ -20,8 +20,8 @@ Key random_key();
 Credentials derive_user_credentials(const Key& pool_key, const std::string& user, uint32_t serial = 1);
 // Names a token, and may be shown to anyone.
 std::string derive_token_id(const Key& token_key);
-// What helpers seal receipts and ballots with. No token reveals it.
-Key derive_seal_key(const Key& pool_key);
+// What helpers sign receipts and ballots with. No token reveals it.
+Key derive_signing_key(const Key& pool_key);
 // May be shown to anyone. `detail` tells apart pools that have one key.
 std::string derive_pool_id(const Key& pool_key, std::string_view detail);
 

@@ -12,7 +12,7 @@ enum class Purpose : uint8_t {
   kAcceptorProof = 2,
   kConnectorProof = 3,
   kPoolId = 4,
-  kSeals = 5,
+  kSignatures = 5,
   kLaterUserKey = 6,
   kTokenId = 7,
   kRevocationProof = 8

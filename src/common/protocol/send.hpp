@@ -75,9 +75,9 @@ struct RawBlock {
 struct Receipt {
   Incarnation holder{};
   uint64_t disk = 0;  // A hash of its id: two addresses or incarnations can be one helper.
-  uint64_t seal = 0;
+  uint64_t signature = 0;
   uint32_t failures = 1;  // That the pool is set to bear, as far as this helper knows.
-  MSGPACK_DEFINE(holder, disk, seal, failures)
+  MSGPACK_DEFINE(holder, disk, signature, failures)
 };
 using Receipts = std::vector<Receipt>;  // The first is the packer's.
 
@@ -146,9 +146,9 @@ struct Placed {
 struct Staged {
   std::optional<Binding> binding;  // Empty if the step is published already.
   Holders holders;
-  uint64_t seal = 0;        // The proposer's, on those and the block's name.
+  uint64_t signature = 0;   // The proposer's, on those and the block's name.
   uint32_t prepare_ms = 0;  // As the uplink saw it, which tells how long a commit may take.
-  MSGPACK_DEFINE(binding, holders, seal, prepare_ms)
+  MSGPACK_DEFINE(binding, holders, signature, prepare_ms)
 };
 
 template <class T>

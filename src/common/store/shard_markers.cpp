@@ -1,4 +1,4 @@
-// Markers are written first shard first, and then the seal. Files are written only after the seal. So
+// Markers are written first shard first, and then the ready marker. Files are written only after that. So
 // whoever reads in the opposite order can tell a set that is being marked from one that has lost a shard.
 #include "common/store/shard_markers.hpp"
 
@@ -10,7 +10,7 @@
 namespace tp {
 namespace {
 
-constexpr const char* kSealKey = ".shards-ready";  // On the first shard.
+constexpr const char* kReadyKey = ".shards-ready";  // On the first shard.
 
 struct Marker {
   std::string set;  // Random, and the same on all shards of a store.
@@ -62,16 +62,16 @@ Result<Marker> claim(const Shard& shard, const char* key, const Marker& marker) 
 }  // namespace
 
 Result<bool> inspect_shards(std::span<const Shard> shards) {
-  const auto seal = read_marker(*shards.front().store, kSealKey);
-  if (!seal) return fail(seal.error());
-  // Once the set is sealed, the order of reading no longer matters.
+  const auto ready = read_marker(*shards.front().store, kReadyKey);
+  if (!ready) return fail(ready.error());
+  // Once the set is ready, the order of reading no longer matters.
   std::vector<std::future<Result<std::optional<Marker>>>> markers;
   markers.reserve(shards.size());
   for (const Shard& shard : shards) {
-    markers.push_back(std::async(*seal ? std::launch::async : std::launch::deferred, read_marker,
+    markers.push_back(std::async(*ready ? std::launch::async : std::launch::deferred, read_marker,
                                  std::ref(*shard.store), kShardMarker));
   }
-  std::optional<Marker> later = *seal;  // Any marker that was written after that of the shard at hand.
+  std::optional<Marker> later = *ready;  // Any marker that was written after that of the shard at hand.
   for (size_t index = shards.size(); index-- > 0;) {
     const Shard& shard = shards[index];
     const auto in_use = later ? Result<bool>(false) : has_files(*shard.store);
@@ -90,7 +90,7 @@ Result<bool> inspect_shards(std::span<const Shard> shards) {
       return fail(Code::kInvalid, "{} already has files, so it cannot become a shard", shard.location);
     }
   }
-  return seal->has_value();
+  return ready->has_value();
 }
 
 Result<> mark_shards(std::span<const Shard> shards) {
@@ -102,7 +102,7 @@ Result<> mark_shards(std::span<const Shard> shards) {
     if (auto fits = check_marker(shard, *found, expected); !fits) return fits;
     ++expected.index;
   }
-  return claim(shards.front(), kSealKey, expected).map([](const Marker&) {});
+  return claim(shards.front(), kReadyKey, expected).map([](const Marker&) {});
 }
 
 Result<> check_not_a_shard(Store& store, const std::string& location) {

@@ -6,9 +6,9 @@
 
 namespace tp {
 
-CommitDesk::CommitDesk(Node& node, Proposer& proposer, const Seals& seals,
+CommitDesk::CommitDesk(Node& node, Proposer& proposer, const Signer& signer,
                        std::function<void(const RunId&)> wake_run)
-    : node_(node), proposer_(proposer), seals_(seals), wake_run_(std::move(wake_run)) {
+    : node_(node), proposer_(proposer), signer_(signer), wake_run_(std::move(wake_run)) {
   node_.rpc.serve<PrepareBlocks>(Access::kAnyKey, [this](PrepareBlocks request, const Caller& caller) {
     scope_.spawn(answer(std::move(request), caller));
   });
@@ -72,7 +72,7 @@ Task<Decisions> CommitDesk::propose(RunRef run, const StepName& step, const std:
     if (has_register(proposal)) {
       decisions.push_back(std::move(*next++));
     } else if (proposal.own) {
-      decisions.emplace_back(Decision{Decision::Kind::kChosen, Seals::binding_of_part(*proposal.own)});
+      decisions.emplace_back(Decision{Decision::Kind::kChosen, Signer::binding_of_part(*proposal.own)});
     } else {
       decisions.emplace_back(fail(closed_error(step.run)));
     }
@@ -85,7 +85,7 @@ Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks
   std::vector<Proposal> proposals;
   Outcomes<PrepareBlocks> outcomes;
   for (const PrepareBlocks::Block& block : request.blocks) {
-    Result<Holders> holders = seals_.holders_of(step, block.key, block.receipts, node_.directory.failures());
+    Result<Holders> holders = signer_.holders_of(step, block.key, block.receipts, node_.directory.failures());
     outcomes.push_back(holders.map([](const Holders& /*enough*/) { return Staged(); }));
     if (holders) proposals.push_back({block.key.slot, block.key.digest, false, std::move(*holders), {}});
   }
@@ -105,7 +105,7 @@ Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks
       if (decision.kind == Decision::Kind::kPublished) return Staged();
       if (decision.binding.digest != block.key.digest)
         return fail(conflict_at(run->declaration, step.step, block.key, decision.binding.digest));
-      return seals_.staged(step, block.key.slot, decision.binding, holders);
+      return signer_.staged(step, block.key.slot, decision.binding, holders);
     });
   }
   co_return outcomes;
@@ -134,7 +134,7 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
   const Instant came = node_.loop.now();
   std::vector<Proposal> proposals;
   for (const auto& [key, staged, waited_ms] : request.blocks) {
-    if (staged.binding && seals_.is_genuine(step, key, staged))
+    if (staged.binding && signer_.is_genuine(step, key, staged))
       proposals.push_back({key.slot, key.digest, true, staged.holders, staged.binding});
     if (!staged.binding && run->closed()) proposals.push_back({.slot = key.slot});
   }

@@ -1,7 +1,7 @@
-// Answers senders' prepares and commits. It proposes only what other helpers have sealed.
+// Answers senders' prepares and commits. It proposes only what other helpers have signed.
 #pragma once
 
-#include "common/protocol/seals.hpp"
+#include "common/protocol/signer.hpp"
 #include "helper/core/seat_desk.hpp"
 #include "helper/hold/presence.hpp"
 #include "helper/ledger/proposer.hpp"
@@ -11,7 +11,8 @@ namespace tp {
 class CommitDesk {
  public:
   // `wake_run` is called for a run that is unknown here, or whose ledger is parked.
-  CommitDesk(Node& node, Proposer& proposer, const Seals& seals, std::function<void(const RunId&)> wake_run);
+  CommitDesk(Node& node, Proposer& proposer, const Signer& signer,
+             std::function<void(const RunId&)> wake_run);
 
  private:
   template <class Request>
@@ -32,7 +33,7 @@ class CommitDesk {
   Node& node_;
   Presence presence_{node_};
   Proposer& proposer_;
-  const Seals& seals_;
+  const Signer& signer_;
   std::function<void(const RunId&)> wake_run_;
   SeatDesk seat_desk_{node_, proposer_, std::bind_front(&CommitDesk::admit, this)};
   Scope scope_;

@@ -8,8 +8,8 @@ namespace {
 
 constexpr Duration kSealedWait = 200ms;
 constexpr Duration kSealedWaitPerVote = 6us;  // Several times what a driver needs to copy one.
-constexpr Duration kTurn = 100ms;
-constexpr Duration kLongTurn = 1s;
+constexpr Duration kStagger = 100ms;
+constexpr Duration kLongStagger = 1s;
 constexpr Duration kLastResortWait = 4s;
 constexpr Duration kSlowResume = 30s;  // A rival would slow the create down further, in a store that is slow.
 // A parked run stays listed for a while, but only briefly among this many.
@@ -39,7 +39,7 @@ std::optional<Duty> Duties::of(const RunId& id, Chore chore, Concerns concerns) 
   if (chore == Chore::kPost) return to_post(*run);
   if (chore == Chore::kLeave) return concerns.to_resume || concerns.to_close ? std::nullopt : to_leave(*run);
   if (concerns.is_in_doubt) return Duty();
-  return run->ledger.parked() && has_offer(id) ? std::optional(Duty{2 * kLongTurn}) : std::nullopt;
+  return run->ledger.parked() && has_offer(id) ? std::optional(Duty{2 * kLongStagger}) : std::nullopt;
 }
 
 // Each run has one helper for what its own helpers cannot do, because they are gone or it has none.
@@ -67,12 +67,12 @@ std::optional<Duty> Duties::to_move(const RunEntry& run, Concerns concerns) cons
   if (pool_stops()) return std::nullopt;
   if (!epoch.closed() && node_.directory.is_to_close(run.declaration.id) &&
       (epoch.position_of(node_.self.id) || stands_by_for(run)))
-    return Duty{epoch.position_of(node_.self.id).value_or(epoch.names()) * kTurn, Aim::kClose};
+    return Duty{epoch.position_of(node_.self.id).value_or(epoch.names()) * kStagger, Aim::kClose};
   if (const std::optional<int64_t> position = epoch.position_of(node_.self.id))
     return to_move_as_member(run, *position);
   if (has_offer(run.declaration.id))
-    return Duty{node_.draining ? kLongTurn : epoch.parked() ? kSlowResume : kLastResortWait};
-  if (epoch.has_backlog && stands_by_for(run)) return Duty{kLongTurn};
+    return Duty{node_.draining ? kLongStagger : epoch.parked() ? kSlowResume : kLastResortWait};
+  if (epoch.has_backlog && stands_by_for(run)) return Duty{kLongStagger};
   if (!epoch.parked() && stands_by_for(run) &&
       (lacks_a_member(node_.directory, run) || could_improve(node_.directory, run)))
     return Duty{kLastResortWait, Aim::kBetterMembers};
@@ -89,14 +89,14 @@ std::optional<Duty> Duties::to_move_as_member(const RunEntry& run, int64_t posit
   // If nobody wants a sealed ledger, it is most likely being parked, which takes as long as the store does.
   if (member->acceptor().sealed() &&
       (cannot_stay || lacks_one || (!run.closed() && idle_.is_wanted(*member))))
-    return Duty{kSealedWait + copying + position * kTurn};
-  if (cannot_stay) return Duty{position * kTurn / 4, Aim::kBetterMembers};
-  if (lacks_one) return Duty{kLongTurn + position * kLongTurn, Aim::kBetterMembers};
+    return Duty{kSealedWait + copying + position * kStagger};
+  if (cannot_stay) return Duty{position * kStagger / 4, Aim::kBetterMembers};
+  if (lacks_one) return Duty{kLongStagger + position * kLongStagger, Aim::kBetterMembers};
   if (could_improve(node_.directory, run) || fellows_.has_gone_member(run))
-    return Duty{kTurn + position * kLongTurn / 2, Aim::kBetterMembers};
+    return Duty{kStagger + position * kLongStagger / 2, Aim::kBetterMembers};
   // A driver may go between copying the ledger and sealing it.
   if (!member->acceptor().sealed() && has_offer(run.declaration.id))
-    return Duty{kLastResortWait + copying + position * kLongTurn};
+    return Duty{kLastResortWait + copying + position * kLongStagger};
   return std::nullopt;
 }
 
@@ -105,11 +105,12 @@ std::optional<Duty> Duties::to_park(const RunEntry& run) const {
   const std::optional<int64_t> position = run.ledger.position_of(node_.self.id);
   if (!position) {
     const bool is_due = stops && run.ledger.kind != EpochKind::kClosed && has_offer(run.declaration.id);
-    return is_due ? std::optional(Duty{kLongTurn, Aim::kStop}) : std::nullopt;
+    return is_due ? std::optional(Duty{kLongStagger, Aim::kStop}) : std::nullopt;
   }
   const std::shared_ptr<Member> member = members_.find(run.declaration.id, run.ledger.id);
   if (!member || member->standing() != Standing::kIntact)
-    return stops && members_.recovered() ? std::optional(Duty{*position * kTurn, Aim::kStop}) : std::nullopt;
+    return stops && members_.recovered() ? std::optional(Duty{*position * kStagger, Aim::kStop})
+                                         : std::nullopt;
   const Acceptor& votes = member->acceptor();
   // Its publisher goes on, until there is no more that it can do.
   if (!votes.sealed() && !member->problem.rests &&
@@ -117,16 +118,16 @@ std::optional<Duty> Duties::to_park(const RunEntry& run) const {
                           votes.has_votes(), stops))
     return std::nullopt;
   if (!stops && !run.closed()) return Duty{idle_time_ + *position * idle_time_ / 4, Aim::kRest, true};
-  const Duration delay = votes.sealed() ? kLongTurn + time_to_copy(member.get()) + *position * kLongTurn
-                                        : *position * kLongTurn / 4;
+  const Duration delay = votes.sealed() ? kLongStagger + time_to_copy(member.get()) + *position * kLongStagger
+                                        : *position * kLongStagger / 4;
   return Duty{delay, stops ? Aim::kStop : Aim::kRest};
 }
 
 std::optional<Duty> Duties::to_record(const RunId& id) const {
   for (const std::shared_ptr<Member>& copy : members_.of_run(id)) {
     if (copy->decided() == nullptr || copy->recorded) continue;
-    const int64_t turns = copy->epoch().position_of(node_.self.id).value_or(0);
-    return Duty{node_.draining || copy->decided()->parked() ? 0s : turns * 2 * kTurn};
+    const int64_t places = copy->epoch().position_of(node_.self.id).value_or(0);
+    return Duty{node_.draining || copy->decided()->parked() ? 0s : places * 2 * kStagger};
   }
   return std::nullopt;
 }
@@ -137,9 +138,9 @@ std::optional<Duty> Duties::to_tell(const RunId& id) const {
   };
   for (const std::shared_ptr<Member>& copy : members_.of_run(id)) {
     if (!copy->life().is_over()) continue;
-    if (std::ranges::any_of(untold_fellows(node_, *copy), is_up)) return Duty{kTurn};
+    if (std::ranges::any_of(untold_fellows(node_, *copy), is_up)) return Duty{kStagger};
     // A drainer gives the store a moment first.
-    if (node_.draining && !copy->recorded && !copy->carried) return Duty{kLongTurn};
+    if (node_.draining && !copy->recorded && !copy->carried) return Duty{kLongStagger};
   }
   return std::nullopt;
 }
@@ -149,7 +150,7 @@ std::optional<Duty> Duties::to_post(const RunEntry& run) const {
   const RunRef hint = node_.directory.hint(run.declaration.id);
   if (hint ? hint->ledger.number >= run.ledger.number : run.ledger.parked()) return std::nullopt;
   const std::optional<int64_t> position = run.ledger.position_of(node_.self.id);
-  return Duty{node_.draining ? 2 * kTurn : position ? (2 + *position) * 2 * kTurn : 2 * kLongTurn};
+  return Duty{node_.draining ? 2 * kStagger : position ? (2 + *position) * 2 * kStagger : 2 * kLongStagger};
 }
 
 std::optional<Duty> Duties::to_leave(const RunEntry& run) const {

@@ -39,9 +39,9 @@ class Helper::Parts {
         assembler_(node_, analyst_, config.least_early_flush),
         keeper_(node_, members_, proposer_, assembler_, config.ledger),
         opener_(node_, members_, keeper_, looks_),
-        seals_(config.seal_key),
-        intake_(node_, depot_, copier_, seals_, std::bind_front(&Opener::wake, &opener_)),
-        commit_desk_(node_, proposer_, seals_, std::bind_front(&Opener::wake, &opener_)),
+        signer_(config.signing_key),
+        intake_(node_, depot_, copier_, signer_, std::bind_front(&Opener::wake, &opener_)),
+        commit_desk_(node_, proposer_, signer_, std::bind_front(&Opener::wake, &opener_)),
         front_desk_(node_, opener_),
         operator_desk_(node_, members_, keeper_),
         service_check_(node_, env.kv),
@@ -170,7 +170,7 @@ class Helper::Parts {
   Elders elders_{node_};
   RunLooks looks_{node_};
   Opener opener_;
-  Seals seals_;
+  Signer signer_;
   Intake intake_;
   CommitDesk commit_desk_;
   FrontDesk front_desk_;

@@ -10,7 +10,7 @@
 #include "common/format/ledger_snapshot.hpp"
 #include "common/protocol/admin.hpp"
 #include "common/protocol/failures.hpp"
-#include "common/protocol/seals.hpp"
+#include "common/protocol/signer.hpp"
 #include "common/store/store.hpp"
 #include "helper/ledger/options.hpp"
 #include "helper/relay/options.hpp"
@@ -25,7 +25,7 @@ struct HelperConfig {
   Address address;     // Where others reach it. Its Network must already listen there.
   std::string domain;  // Failure domain.
   PoolName pool;
-  SealKey seal_key{};
+  SigningKey signing_key{};
   FailureSetting failures;  // As its pool file and its folder have it.
   // Hears of each later setting, to keep it for the next start.
   std::function<void(FailureSetting)> on_failures = [](FailureSetting) {};

@@ -27,9 +27,9 @@ constexpr size_t kNews = 16;
 constexpr Duration kChoosyTime = 6s;  // Every member has tried by then, and any link must do.
 
 // Many steps' records can take any time to store. That then keeps no other run waiting.
-Task<> give_up_turn(Loop& loop, std::optional<WorkQueue::Ticket>& ticket) {
-  constexpr Duration kLongestTurn = 1s;
-  co_await sleep(loop, kLongestTurn);
+Task<> give_up_permit(Loop& loop, std::optional<WorkQueue::Ticket>& ticket) {
+  constexpr Duration kLongestHold = 1s;
+  co_await sleep(loop, kLongestHold);
   ticket.reset();
 }
 
@@ -206,12 +206,12 @@ Task<> Keeper::tend(RunId id, Chore chore, Tending& tending) {
     const bool is_due = node_.loop.now() >= start;
     if (!is_due) ticket.reset();
     if (is_due && !ticket) queue(ticket, id, chore, *duty, tending.changed);
-    if (!ticket || !ticket->has_turn()) {
+    if (!ticket || !ticket->has_permit()) {
       co_await tending.changed.until(is_due ? Instant::max() : start);
       continue;
     }
     Scope timer;
-    if (chore == Chore::kPark) timer.spawn(give_up_turn(node_.loop, ticket));
+    if (chore == Chore::kPark) timer.spawn(give_up_permit(node_.loop, ticket));
     const Result<> done = co_await perform(id, chore, *duty, tending);
     ticket.reset();
     review_soon(id);
@@ -284,7 +284,7 @@ Task<Result<>> Keeper::hand_over(RunRef run, Duty duty, Tending& tending) {
   const bool is_new = run->ledger.number == 0 && wishes_.contains(id) && wishes_.at(id).is_new;
   Handover handover(node_, members_, run,
                     {duty.aim, targets, member && members_.may_have_lost(*member), is_new}, flush,
-                    tending.turn);
+                    tending.bid);
   const Result<> done = co_await handover.attempt();
   if (handover.is_in_doubt()) in_doubt_.insert(id);
   if (done && this->duty(id, Chore::kPost)) scope_.spawn(post(id));

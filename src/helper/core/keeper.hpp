@@ -35,7 +35,7 @@ class Keeper {
     Bell changed;
     int failures = 0;   // In its present duty,
     Instant first_due;  // which was due then.
-    Turn turn;
+    Bid bid;
   };
 
   void review_soon(const RunId& run);

@@ -213,7 +213,7 @@ Task<> Opener::give_way(ArrangeRun request) {
   while (!verdict(request, Instant::max())) {
     Duration call{0};
     {
-      const Turns::Turn turn = co_await pacing_.take();
+      const Semaphore::Permit permit = co_await pacing_.take();
       const Instant asked = node_.loop.now();
       const Result<bool> read =
           co_await node_.in_store(Lane::kControl, has_file, layout::owner(request.run.name));
@@ -232,7 +232,7 @@ Task<> Opener::give_way(ArrangeRun request) {
 
 // The store decides which declaration counts.
 Task<Result<>> Opener::enter(ArrangeRun request, Instant deadline) {
-  const Turns::Turn turn = co_await entering_.take();
+  const Semaphore::Permit permit = co_await entering_.take();
   if (node_.loop.now() >= deadline) co_return fail(Code::kUnavailable, "many runs are being opened");
   const Principal who{request.user};
   if (request.declaration) request.declaration->id.uid = uid_from(node_.loop.random());

@@ -3,7 +3,7 @@
 // has had its turn. Helpers that work at once do no harm: the store picks the winner.
 #pragma once
 
-#include "common/async/turns.hpp"
+#include "common/async/semaphore.hpp"
 #include "helper/core/keeper.hpp"
 #include "helper/core/run_looks.hpp"
 
@@ -61,8 +61,8 @@ class Opener {
   std::set<RunId> declaring_;
   std::map<RunId, bool> giving_way_;  // False for a while after the others have had their time.
   std::multimap<RunId, Bell> waiting_;
-  Turns entering_;
-  Turns pacing_;
+  Semaphore entering_;
+  Semaphore pacing_;
   Scope scope_;
 };
 

@@ -17,7 +17,7 @@ WorkQueue::Ticket::Ticket(WorkQueue& queue, Bell called, std::function<bool()> i
 
 WorkQueue::Ticket::~Ticket() {
   if (has_turn_) {
-    ++line_->free_turns;
+    ++line_->free_permits;
     line_->call_next();
   } else {
     line_->waiting.erase(place_);
@@ -30,7 +30,7 @@ WorkQueue::WorkQueue(Loop& loop, size_t urgent_at_once, size_t others_at_once)
 }
 
 void WorkQueue::Line::call_next() {
-  for (; free_turns > 0 && !waiting.empty(); --free_turns, waiting.pop_front()) {
+  for (; free_permits > 0 && !waiting.empty(); --free_permits, waiting.pop_front()) {
     waiting.front()->has_turn_ = true;
     waiting.front()->called_.ring();
   }

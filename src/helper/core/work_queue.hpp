@@ -12,17 +12,17 @@ class WorkQueue {
   struct Line;
 
  public:
-  // Holds a place in the queue, and then a turn, until it is destroyed.
+  // Holds a place in the queue, and then a permit, until it is destroyed.
   class Ticket {
    public:
-    // `called` is rung when its turn comes. Until then `is_urgent` is asked now and again.
+    // `called` is rung when its permit comes. Until then `is_urgent` is asked now and again.
     Ticket(WorkQueue& queue, Bell called, std::function<bool()> is_urgent);
     Ticket(WorkQueue& queue, Bell called, bool urgent);
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
     ~Ticket();
 
-    [[nodiscard]] bool has_turn() const { return has_turn_; }
+    [[nodiscard]] bool has_permit() const { return has_turn_; }
 
    private:
     friend class WorkQueue;
@@ -37,7 +37,7 @@ class WorkQueue {
 
  private:
   struct Line {
-    size_t free_turns = 0;
+    size_t free_permits = 0;
     std::list<Ticket*> waiting;
     void call_next();
   };

@@ -164,7 +164,7 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   if (pool.etcd_endpoints.empty()) return fail(Code::kInvalid, "the pool file lists no etcd endpoints");
   HelperConfig& config = options.config;
   config.feed.seeds = pool.seeds;
-  config.seal_key = derive_seal_key(pool.credentials.key);
+  config.signing_key = derive_signing_key(pool.credentials.key);
   if (Result<> taken = take_identity(config); !taken) return taken;
   config.failures =
       std::max(FailureSetting{.failures = pool.failures}, local::remembered_failures(config.dir));

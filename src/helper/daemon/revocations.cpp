@@ -71,11 +71,11 @@ KvTransaction Revocations::what_etcd_lacks() const {
 
 // All helpers miss the same keys at once. Each waits a random time, so that about one of them writes.
 Task<> Revocations::keep_in_etcd() {
-  constexpr uint64_t kTurnMs = 100;
+  constexpr uint64_t kStaggerMs = 100;
   for (;;) {
     while (!node_.directory.loaded() || what_etcd_lacks().puts.empty()) co_await changed_;
-    const uint64_t turns = node_.directory.helpers().size() + 1;
-    const auto wait_ms = static_cast<int64_t>(node_.loop.random() % (turns * kTurnMs));
+    const uint64_t places = node_.directory.helpers().size() + 1;
+    const auto wait_ms = static_cast<int64_t>(node_.loop.random() % (places * kStaggerMs));
     co_await sleep(node_.loop, wait_ms * 1ms);
     const KvTransaction change = what_etcd_lacks();
     if (change.puts.empty()) continue;

@@ -1,6 +1,6 @@
 #include "helper/etcd/etcd_kv.hpp"
 
-#include "common/async/turns.hpp"
+#include "common/async/semaphore.hpp"
 #include "helper/etcd/lease_holder.hpp"
 #include "helper/etcd/member_check.hpp"
 #include "helper/etcd/watcher.hpp"
@@ -42,7 +42,7 @@ class EtcdKv final : public Kv {
  private:
   Task<Result<Reply>> call_in_turn(Request request) {
     const Instant deadline = loop_.now() + kTransactionLimit;
-    const Turns::Turn turn = co_await turns_.take();
+    const Semaphore::Permit permit = co_await transactions_.take();
     // One that is sent with little time left would time out, and a sound member be left for it.
     if (loop_.now() > deadline - kTransactionLimit / 4)
       co_return fail(Code::kTimeout, "earlier transactions still wait for etcd");
@@ -70,7 +70,7 @@ class EtcdKv final : public Kv {
   Gateway gateway_;
   History history_;
   LeaseHolder holder_{loop_, gateway_};
-  Turns turns_{loop_, kTransactionsAtOnce};
+  Semaphore transactions_{loop_, kTransactionsAtOnce};
   std::optional<Watcher> watcher_;
   Scope scope_;
 };

@@ -19,11 +19,11 @@ void PackQueue::set(const StepName& step, Times times) {
   small_.set(step, times.small ? times : Times());
 }
 
-std::optional<PackQueue::Turn> PackQueue::next(Choice choice, Instant now) const {
+std::optional<PackQueue::DueStep> PackQueue::next(Choice choice, Instant now) const {
   const Order& order = choice.takes == Takes::kAny ? all_ : choice.takes == Takes::kSmall ? small_ : awaited_;
   if (order.steps.empty()) return std::nullopt;
-  const Turn& first = *(choice.yielding ? order.by_yielding : order.by_due).begin();
-  return choice.crowded && first.first >= now ? Turn(now, order.steps.begin()->first) : first;
+  const DueStep& first = *(choice.yielding ? order.by_yielding : order.by_due).begin();
+  return choice.crowded && first.first >= now ? DueStep(now, order.steps.begin()->first) : first;
 }
 
 }  // namespace tp

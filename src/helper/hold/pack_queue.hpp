@@ -23,16 +23,16 @@ class PackQueue {
     bool yielding = false;
     bool crowded = false;  // Every step is due now at the latest.
   };
-  using Turn = std::pair<Instant, StepName>;
+  using DueStep = std::pair<Instant, StepName>;
 
   void set(const StepName& step, Times times);
-  [[nodiscard]] std::optional<Turn> next(Choice choice, Instant now) const;
+  [[nodiscard]] std::optional<DueStep> next(Choice choice, Instant now) const;
 
  private:
   struct Order {
     std::map<StepName, Times> steps;
-    std::set<Turn> by_due;
-    std::set<Turn> by_yielding;
+    std::set<DueStep> by_due;
+    std::set<DueStep> by_yielding;
 
     void set(const StepName& step, Times times);
   };

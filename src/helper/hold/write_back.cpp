@@ -103,8 +103,8 @@ void WriteBack::requeue(const StepName& step, Pending& pending) {
                           ? Instant::max()
                           : pending.due + (pending.awaited && pending.behind ? kHeadStart / 2 : 0s);
   const bool yields = !pending.urgent && !pending.queue.empty();
-  turns_.set(step, {due, yields ? std::max(due, pending.queue.front()->since + kLongestYield) : due,
-                    pending.awaited && !pending.behind, pending.bytes <= kSmallPackBytes});
+  schedule_.set(step, {due, yields ? std::max(due, pending.queue.front()->since + kLongestYield) : due,
+                       pending.awaited && !pending.behind, pending.bytes <= kSmallPackBytes});
   const auto next = pending_.upper_bound(step);
   if (next == pending_.end() || next->first.run != step.run) return;
   if (std::exchange(next->second.behind, pending.awaited) == pending.awaited) return;
@@ -123,13 +123,15 @@ Task<> WriteBack::run_writer(Takes takes) {
     const bool crowded = holdings_.crowded();
     const bool yielding =
         !pending_.empty() && !crowded && !node_.draining && intake_load_() == IntakeLoad::kPressed;
-    const std::optional<PackQueue::Turn> turn = turns_.next({takes, yielding, crowded}, node_.loop.now());
-    if (const Instant due = turn ? turn->first : Instant::max(); !turn || due > node_.loop.now()) {
+    const std::optional<PackQueue::DueStep> earliest =
+        schedule_.next({takes, yielding, crowded}, node_.loop.now());
+    if (const Instant due = earliest ? earliest->first : Instant::max();
+        !earliest || due > node_.loop.now()) {
       co_await work_.until(yielding && takes == Takes::kAny ? std::min(due, node_.loop.now() + kIntakePoll)
                                                             : due);
       continue;
     }
-    const auto next = pending_.find(turn->second);
+    const auto next = pending_.find(earliest->second);
     Pending& pending = next->second;
     // So many would race the oldest step for room.
     if (takes == Takes::kSmall && (store_error_ || room_.is_wary())) {
@@ -143,7 +145,7 @@ Task<> WriteBack::run_writer(Takes takes) {
       requeue(next->first, pending);
       work_.notify();
     }
-    turns_.set(next->first, {});
+    schedule_.set(next->first, {});
     lacking_room_.erase(next->first);
     pending_.erase(next);
   }

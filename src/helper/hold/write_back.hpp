@@ -73,7 +73,7 @@ class WriteBack {
   std::function<IntakeLoad()> intake_load_;
   StoreRoom room_;
   std::map<StepName, Pending> pending_;
-  PackQueue turns_;                   // Of those. Call requeue() after each change.
+  PackQueue schedule_;                // Of those. Call requeue() after each change.
   std::set<StepName> lacking_room_;   // Those of them whose last write found no space.
   std::optional<Error> store_error_;  // Of the last write.
   int writes_ = 0;                    // In progress.

@@ -17,7 +17,7 @@ constexpr Duration kBallotPause = 4ms;  // Doubled each time that a rival comes 
 
 }  // namespace
 
-Handover::Handover(Node& node, Members& members, RunRef run, Terms terms, Flush flush, Turn& turn)
+Handover::Handover(Node& node, Members& members, RunRef run, Terms terms, Flush flush, Bid& bid)
     : node_(node),
       members_(members),
       run_(std::move(run)),
@@ -25,10 +25,10 @@ Handover::Handover(Node& node, Members& members, RunRef run, Terms terms, Flush 
       from_(run_->ledger),
       terms_(terms),
       flush_(std::move(flush)),
-      turn_(turn),
+      bid_(bid),
       targets_(node, run_, terms.targets) {
   invariant(from_.kind != EpochKind::kClosed, "a closed epoch is the last");
-  if (turn_.from != from_.number) turn_ = {.from = from_.number};
+  if (bid_.from != from_.number) bid_ = {.from = from_.number};
 }
 
 bool Handover::aims_for_store() const { return terms_.aim == Aim::kRest || terms_.aim == Aim::kStop; }
@@ -52,23 +52,23 @@ Task<Result<>> Handover::attempt() {
     const Result<> found = co_await find_targets();
     if (!found) co_return found;
   }
-  if (const std::optional<Epoch>& offer = turn_.offered;
+  if (const std::optional<Epoch>& offer = bid_.offered;
       offer && ((closes() && !offer->closed()) ||
                 !(aims_for_store() ? offer->parked() : targets_.are_members_of(*offer))))
-    turn_.offered.reset();
-  if (!aims_for_store() && !from_.parked() && !turn_.offered) {
+    bid_.offered.reset();
+  if (!aims_for_store() && !from_.parked() && !bid_.offered) {
     const Result<> copied = co_await copy_chosen_votes();
     if (!copied) co_return copied;
   }
 
   for (int ballots = 0; ballots < kMostBallots; ++ballots) {
     if (ballots > 1) co_await sleep(node_.loop, jittered(node_.loop, kBallotPause * (1 << ballots)));
-    if (turn_.offered) node_.count("handover_offered_again");
-    const size_t page_votes = turn_.offered ? 0 : terms_.targets.page_votes;
+    if (bid_.offered) node_.count("handover_offered_again");
+    const size_t page_votes = bid_.offered ? 0 : terms_.targets.page_votes;
     const std::set<size_t> copied = early_ ? early_->sources() : std::set<size_t>();
-    Sealed sealed = co_await seal_members(node_, run_, turn_.round, page_votes, copied);
+    Sealed sealed = co_await seal_members(node_, run_, bid_.round, page_votes, copied);
     if (early_) early_->complete(sealed.states);
-    turn_.round = sealed.next_round();
+    bid_.round = sealed.next_round();
     if (sealed.later) {
       members_.learn(id_, *sealed.later);
       co_return Result<>();
@@ -78,13 +78,13 @@ Task<Result<>> Handover::attempt() {
 
     std::optional<Epoch> next = accepted_successor(sealed.states);
     if (next) node_.count("handover_adopted_nominee");
-    if (!next && !turn_.offered) {
+    if (!next && !bid_.offered) {
       Result<Epoch> offer = co_await make_offer(sealed);
       if (!offer) co_return fail(offer.error());
       check_link(from_, *offer);
-      turn_.offered = std::move(*offer);
+      bid_.offered = std::move(*offer);
     }
-    if (!next) next = turn_.offered;
+    if (!next) next = bid_.offered;
     if (!suffices(from_, sealed.promised())) continue;
     const bool is_accepted = co_await nominate(node_, run_, sealed, *next);
     if (is_accepted) co_return co_await conclude(std::move(*next));
@@ -112,11 +112,11 @@ Epoch Handover::successor(EpochKind kind, bool quorum_is_lost) const {
 Task<Result<>> Handover::copy_chosen_votes() {
   const std::shared_ptr<Member> own = members_.find(id_, from_.id);
   const bool is_small = own && own->acceptor().vote_count() < terms_.targets.page_votes;
-  if (is_small || turn_.failed_copies == kMostEarlyCopies) co_return Result<>();
+  if (is_small || bid_.failed_copies == kMostEarlyCopies) co_return Result<>();
   const Epoch next = successor(closes() ? EpochKind::kClosing : EpochKind::kOpen, false);
   Result<std::optional<EarlyCopy>> copy = co_await copy_early(node_, run_, targets_, next);
   if (!copy) {
-    ++turn_.failed_copies;
+    ++bid_.failed_copies;
     co_return fail(copy.error());
   }
   early_ = std::move(*copy);
@@ -136,9 +136,9 @@ Task<Result<>> Handover::prove_head(const Sealed& sealed) {
   if (!needs_the_store(from_, sealed.states)) co_return Result<>();
   std::vector<std::pair<Incarnation, Standing>> witnesses;
   for (const auto& state : sealed.states) witnesses.emplace_back(state->incarnation, state->standing);
-  if (witnesses == turn_.proved_for) co_return Result<>();
+  if (witnesses == bid_.proved_for) co_return Result<>();
   const Result<> current = co_await look_up(node_, members_, id_);
-  if (current) turn_.proved_for = std::move(witnesses);
+  if (current) bid_.proved_for = std::move(witnesses);
   co_return current;
 }
 

@@ -18,7 +18,7 @@ enum class Aim : uint8_t {
 };
 
 // What a driver keeps from one attempt to the next, or two could undo each other's work for ever.
-struct Turn {
+struct Bid {
   uint64_t from = 0;  // The epoch's number.
   uint64_t round = 1;
   int failed_copies = 0;         // Before the seal.
@@ -38,7 +38,7 @@ class Handover {
     bool is_new = false;      // The driver has just declared the run, so the store has nothing else of it.
   };
 
-  Handover(Node& node, Members& members, RunRef run, Terms terms, Flush flush, Turn& turn);
+  Handover(Node& node, Members& members, RunRef run, Terms terms, Flush flush, Bid& bid);
 
   // Succeeds once this helper knows of a later epoch, by this attempt or another. Unless it aims for the
   // store, it seals nothing until the ledger has somewhere to go.
@@ -68,7 +68,7 @@ class Handover {
   const Epoch& from_;
   Terms terms_;
   Flush flush_;
-  Turn& turn_;
+  Bid& bid_;
   Targets targets_;
   std::optional<EarlyCopy> early_;
   bool is_in_doubt_ = false;

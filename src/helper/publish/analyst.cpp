@@ -55,21 +55,22 @@ std::shared_ptr<Analyst::Queues> Analyst::queues_for(const FieldSpec& pass, cons
   std::erase_if(queues_, [](const auto& item) { return item.second.expired(); });
   std::weak_ptr<Queues>& known = queues_[{pass.plugins, run}];
   if (!known.expired()) return known.lock();
-  auto queues = std::make_shared<Queues>(Turns(node_.loop, run ? kMergesOfARun : kMergesAtOnce),
-                                         Turns(node_.loop, run ? kThreadsOfARun : kThreadsAtOnce));
+  auto queues = std::make_shared<Queues>(Semaphore(node_.loop, run ? kMergesOfARun : kMergesAtOnce),
+                                         Semaphore(node_.loop, run ? kThreadsOfARun : kThreadsAtOnce));
   known = queues;
   return queues;
 }
 
-Task<std::shared_ptr<void>> Analyst::take_turn(Turns Queues::*kind, const FieldSpec& pass, const RunId& run) {
-  const auto turns = std::make_shared<std::vector<std::pair<std::shared_ptr<Queues>, Turns::Turn>>>();
-  turns->emplace_back().first = queues_for(pass, run);
-  turns->emplace_back().first = queues_for(pass, std::nullopt);
-  for (auto& turn : *turns) {
-    Turns& queue = (*turn.first).*kind;
-    turn.second = co_await queue.take();
+Task<std::shared_ptr<void>> Analyst::take_permit(Semaphore Queues::*kind, const FieldSpec& pass,
+                                                 const RunId& run) {
+  const auto permits = std::make_shared<std::vector<std::pair<std::shared_ptr<Queues>, Semaphore::Permit>>>();
+  permits->emplace_back().first = queues_for(pass, run);
+  permits->emplace_back().first = queues_for(pass, std::nullopt);
+  for (auto& permit : *permits) {
+    Semaphore& queue = (*permit.first).*kind;
+    permit.second = co_await queue.take();
   }
-  co_return turns;
+  co_return permits;
 }
 
 Task<> Analyst::answer(MapShare request, Caller caller) {
@@ -90,7 +91,7 @@ Task<> Analyst::answer(MapShare request, Caller caller) {
 
 Task<> Analyst::map_in_turn(RunId run, AnalysisShare share, std::shared_ptr<MapProgress> progress,
                             Inbox<Result<std::string>> done) {
-  const std::shared_ptr<void> thread = co_await take_turn(&Queues::threads, share.field, run);
+  const std::shared_ptr<void> thread = co_await take_permit(&Queues::threads, share.field, run);
   const Lane lane = lane_for(share.field);
   Result<std::string> partial =
       co_await node_.in_store(lane, map_share, std::move(share), options_, progress);
@@ -157,9 +158,9 @@ Task<Result<FieldAnalysis>> Analyst::analyse_field(const Declaration& declaratio
 Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, const Manifest& manifest,
                                               const FieldResult& field, const FieldSpec& pass,
                                               bool is_last_try) {
-  std::shared_ptr<void> turn;  // The merge of a small field holds next to nothing.
+  std::shared_ptr<void> permit;  // The merge of a small field holds next to nothing.
   if (!pass.plugins.empty() || !is_one_share(pass, field))
-    turn = co_await take_turn(&Queues::merges, pass, declaration.id);
+    permit = co_await take_permit(&Queues::merges, pass, declaration.id);
   std::vector<AnalysisShare> shares = share_out(declaration, manifest, field);
   for (AnalysisShare& share : shares) std::tie(share.field, share.is_last_try) = std::tie(pass, is_last_try);
   std::deque<Mapping> under_way;
@@ -185,7 +186,7 @@ Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, co
     hand_out(kMostHelpers);
   }
   under_way.clear();
-  const std::shared_ptr<void> thread = co_await take_turn(&Queues::threads, pass, declaration.id);
+  const std::shared_ptr<void> thread = co_await take_permit(&Queues::threads, pass, declaration.id);
   co_return co_await node_.in_store(lane_for(pass), finish_merge, merger);
 }
 

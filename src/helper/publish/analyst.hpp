@@ -1,7 +1,7 @@
 // Spreads the whole-step analyses over the pool, and does this helper's share of other assemblers'.
 #pragma once
 
-#include "common/async/turns.hpp"
+#include "common/async/semaphore.hpp"
 #include "helper/publish/mapping.hpp"
 
 namespace tp {
@@ -15,19 +15,19 @@ class Analyst {
   Task<Result<>> analyse(const Declaration& declaration, Manifest& manifest, bool is_last_try);
 
  private:
-  // Each plug-in has its own turns, and so have the built-in analyses. One that hangs holds up only its
-  // users. A run gets only a part of those turns, so one whose reads are slow holds up no other.
+  // Each plug-in has its own permits, and so have the built-in analyses. One that hangs holds up only its
+  // users. A run gets only a part of those permits, so one whose reads are slow holds up no other.
   struct Queues {
-    Turns merges;
-    Turns threads;
+    Semaphore merges;
+    Semaphore threads;
   };
   using QueueName = std::pair<std::vector<std::string>, std::optional<RunId>>;
   struct FieldWork;
 
   // Those of one run, or those that all runs share.
   [[nodiscard]] std::shared_ptr<Queues> queues_for(const FieldSpec& pass, const std::optional<RunId>& run);
-  // Both turns, for as long as the result is kept.
-  Task<std::shared_ptr<void>> take_turn(Turns Queues::*kind, const FieldSpec& pass, const RunId& run);
+  // Both permits, for as long as the result is kept.
+  Task<std::shared_ptr<void>> take_permit(Semaphore Queues::*kind, const FieldSpec& pass, const RunId& run);
   Task<> analyse_fields(const Declaration& declaration, const Manifest& manifest, FieldWork& work,
                         Inbox<Result<>> done);
   Task<Result<FieldAnalysis>> analyse_field(const Declaration& declaration, const Manifest& manifest,

@@ -206,7 +206,7 @@ Result<StepDraft> draft_whole_step(const Declaration& declaration, StepIndex ste
   return list_for_analyses(draft).map([&] { return std::move(draft); });
 }
 
-Buffers seal_index(Manifest& manifest, IndexDraft index, std::string file_name) {
+Buffers finish_index(Manifest& manifest, IndexDraft index, std::string file_name) {
   WholeStep& whole = *manifest.whole;
   manifest.files[whole.index_file] = std::move(file_name);
   for (FieldResult& analysed : std::exchange(manifest.fields, {})) {

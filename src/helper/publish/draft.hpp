@@ -29,6 +29,6 @@ Result<StepDraft> draft_whole_step(const Declaration& declaration, StepIndex ste
                                    std::span<const PackedRecord> parts, const StepSum& sum);
 
 // The index file of an analysed whole step. Completes the manifest, which then names it.
-Buffers seal_index(Manifest& manifest, IndexDraft index, std::string file_name);
+Buffers finish_index(Manifest& manifest, IndexDraft index, std::string file_name);
 
 }  // namespace tp

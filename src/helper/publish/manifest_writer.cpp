@@ -27,20 +27,20 @@ Result<bool> sync_step(Store& store, const StepName& step, bool has_files) {
   return synced.map([&] { return store.agrees_first(); });
 }
 
-struct SealedManifest {
+struct EncodedManifest {
   std::optional<Buffer> bytes;  // Nothing if the step has a manifest already.
   // The files that they name, unless the bytes are those of another attempt.
   std::optional<std::vector<std::string>> files;
 };
 
 // It takes the draft over, since freeing a wide one would take too long on the loop.
-SealedManifest encode_draft(Store& /*store*/, const std::shared_ptr<Manifest>& draft) {
+EncodedManifest encode_draft(Store& /*store*/, const std::shared_ptr<Manifest>& draft) {
   Manifest manifest = std::move(*draft);
   Buffer bytes = encode_manifest(manifest);
   return {std::move(bytes), std::move(manifest.files)};
 }
 
-Result<SealedManifest> seal_manifest(Store& store, const StepName& step, const SealedManifest& mine) {
+Result<EncodedManifest> agree_on_manifest(Store& store, const StepName& step, const EncodedManifest& mine) {
   const std::string key = layout::manifest(step.run, step.step);
   const Result<std::optional<Buffer>> agreed = store.agree(key, *mine.bytes);
   if (const Result<> there = check_in_store(store, step.run); !there) {
@@ -49,7 +49,7 @@ Result<SealedManifest> seal_manifest(Store& store, const StepName& step, const S
     return fail(there.error());
   }
   if (!agreed) return fail(agreed.error());
-  return *agreed && (*agreed)->text() == mine.bytes->text() ? mine : SealedManifest{*agreed};
+  return *agreed && (*agreed)->text() == mine.bytes->text() ? mine : EncodedManifest{*agreed};
 }
 
 // True if this call created it.
@@ -63,13 +63,13 @@ Result<bool> create_manifest(Store& store, const StepName& step, const std::opti
   return created;
 }
 
-Result<> tidy_after_create(Store& store, const StepName& step, const SealedManifest& sealed, bool created) {
+Result<> tidy_after_create(Store& store, const StepName& step, const EncodedManifest& encoded, bool created) {
   const std::string key = layout::manifest(step.run, step.step);
   const Result<> kept =
-      sealed.bytes ? withdraw_from_namesake(store, step.run, key, *sealed.bytes) : Result<>();
+      encoded.bytes ? withdraw_from_namesake(store, step.run, key, *encoded.bytes) : Result<>();
   std::ignore = store.end_agreement(key);  // What is left of it does no harm.
   if (!kept) return kept;
-  if (created && sealed.files) return remove_all_but(store, step, *sealed.files);
+  if (created && encoded.files) return remove_all_but(store, step, *encoded.files);
   return tidy_if_published(store, step).map([](bool /*published*/) {});
 }
 
@@ -127,15 +127,16 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
   job.times.mark(StageTimes::kManifest);
 
   co_await procession.reach(Gate::kVisible, step.step, *agrees_first ? kMostAgreedAhead : 0);
-  const bool may_seal = co_await procession.reach(Gate::kSealed, step.step);
-  if (!may_seal) co_return Outcome::kDroppedOut;
+  const bool may_date = co_await procession.reach(Gate::kDated, step.step);
+  if (!may_date) co_return Outcome::kDroppedOut;
   job.times.mark(StageTimes::kQueue);
   job.manifest->published_unix_ms = node_.loop.unix_ms();
-  procession.pass(Gate::kSealed, step.step);
+  procession.pass(Gate::kDated, step.step);
   scope_.spawn(sweep_later(step));  // Even a write that fails may have taken effect.
-  const SealedManifest mine = co_await node_.in_store(Lane::kPublish, encode_draft, job.manifest);
-  const Result<SealedManifest> sealed = co_await node_.in_store(Lane::kPublish, seal_manifest, step, mine);
-  if (!sealed) co_return fail(sealed.error());
+  const EncodedManifest mine = co_await node_.in_store(Lane::kPublish, encode_draft, job.manifest);
+  const Result<EncodedManifest> encoded =
+      co_await node_.in_store(Lane::kPublish, agree_on_manifest, step, mine);
+  if (!encoded) co_return fail(encoded.error());
   job.times.mark(StageTimes::kManifest);
 
   const bool may_create = co_await procession.reach(Gate::kVisible, step.step);
@@ -146,11 +147,11 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
   job.times.mark(StageTimes::kQueue);
   last_write_ = node_.loop.now();
   // Not behind the work for later steps, which all wait for this.
-  const Result<bool> created = co_await node_.in_store(Lane::kControl, create_manifest, step, sealed->bytes);
+  const Result<bool> created = co_await node_.in_store(Lane::kControl, create_manifest, step, encoded->bytes);
   if (!created) co_return fail(created.error());
   job.times.mark(StageTimes::kManifest);
   if (*created) procession.pass(Gate::kVisible, step.step);
-  const Result<> tidy = co_await node_.in_store(Lane::kPublish, tidy_after_create, step, *sealed, *created);
+  const Result<> tidy = co_await node_.in_store(Lane::kPublish, tidy_after_create, step, *encoded, *created);
   if (!tidy) co_return fail(tidy.error());
   co_return *created ? Outcome::kCreated : Outcome::kWasThere;
 }

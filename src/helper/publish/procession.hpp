@@ -14,7 +14,7 @@ class Procession {
  public:
   enum class Gate : uint8_t {
     kComplete,  // Its votes are decided.
-    kSealed,    // Its manifest has its time.
+    kDated,     // Its manifest has its time.
     kVisible,
   };
 

@@ -7,7 +7,7 @@
 namespace tp {
 namespace {
 
-constexpr Duration kTurn = 250ms;  // How much longer each member waits than the one before it.
+constexpr Duration kStagger = 250ms;  // How much longer each member waits than the one before it.
 constexpr Duration kLongestBackOff = 5s;
 constexpr Duration kPollPatience = 2s;  // For a quorum, without which nothing can be learnt.
 constexpr Duration kSecondAnswerWait = 250ms;
@@ -168,9 +168,9 @@ Duration Publisher::quiet_for(StepIndex step) const {
 
 Instant Publisher::next_poll() const {
   if (stuck_ || !member_->acceptor().has_votes()) return Instant::max();
-  const int64_t turns =
+  const int64_t places =
       (leading_ ? 0 : static_cast<int64_t>(lead_.rank_of(position_))) + (is_full(oldest_) ? 0 : 1);
-  return std::max(news_ + turns * kTurn, not_before_);
+  return std::max(news_ + places * kStagger, not_before_);
 }
 
 Task<> Publisher::run() {
@@ -183,7 +183,7 @@ Task<> Publisher::run() {
     const StepIndex step = oldest_;
     co_await publish_from(step);
     if (news_ != news || oldest_ != step) continue;
-    back_off_ = std::clamp(back_off_ * 2, kTurn, deferring_since_ ? 2 * kTurn : kLongestBackOff);
+    back_off_ = std::clamp(back_off_ * 2, kStagger, deferring_since_ ? 2 * kStagger : kLongestBackOff);
     not_before_ = node_.loop.now() + back_off_;
   }
 }
@@ -222,7 +222,7 @@ bool Publisher::may_prepare(StepIndex step) const {
   return leading_ && member_->assembling && member_->problem.message.empty() && procession_->has(step) &&
          under_way_.size() < kMostStepsAtOnce && step < member_->acceptor().end() &&
          (is_full(step) ||
-          (quiet_for(step) >= kTurn && procession_->next_at(Procession::Gate::kComplete) == step));
+          (quiet_for(step) >= kStagger && procession_->next_at(Procession::Gate::kComplete) == step));
 }
 
 // It may hang in an older step, which must not make the others defer.

@@ -48,8 +48,8 @@ Result<StepDraft> draft_gathered(Store& /*store*/, const std::shared_ptr<Gatheri
   return draft_whole_step(all.run->declaration, all.step, all.parts, all.sum);
 }
 
-Buffers seal_draft(Store& /*store*/, const std::shared_ptr<StepDraft>& draft, const std::string& name) {
-  return seal_index(draft->manifest, std::move(draft->index), name);
+Buffers finish_draft(Store& /*store*/, const std::shared_ptr<StepDraft>& draft, const std::string& name) {
+  return finish_index(draft->manifest, std::move(draft->index), name);
 }
 
 Result<> put_index(Store& store, const StepName& step, const std::string& name, const Buffers& file) {
@@ -92,17 +92,17 @@ Task<Result<>> write_whole_step(Node& node, StepName step, StepDraft& draft) {
   const bool has_attributes = !draft.index.attributes.empty();
   if (has_attributes)
     node.in_store(written, Lane::kPublish, note_attributes, step.run, step.step, draft.index.attributes);
-  const auto sealing = std::make_shared<StepDraft>(
+  const auto finishing = std::make_shared<StepDraft>(
       StepDraft{.manifest = std::move(draft.manifest), .index = std::move(draft.index)});
   const std::string name =
       fmt::format("{}{:016x}.index", prefix_of(node.self.incarnation), node.loop.random());
-  const Buffers file = co_await node.in_store(Lane::kPublish, seal_draft, sealing, name);
+  const Buffers file = co_await node.in_store(Lane::kPublish, finish_draft, finishing, name);
   node.in_store(written, Lane::kPublish, put_index, step, name, file);
   for (int awaited = has_attributes ? 3 : 2; awaited > 0; --awaited) {
     const Result<> done = co_await written;
     if (!done) co_return done;
   }
-  draft.manifest = std::move(sealing->manifest);
+  draft.manifest = std::move(finishing->manifest);
   co_return Result<>();
 }
 

@@ -18,7 +18,7 @@ void VirtualClock::advance(double bytes, size_t sharing, double start, double co
   if (history_.empty() || now - history_.back().first >= kLongestHold) history_.emplace_back(now, time_);
   if (now - history_.front().first > kLongestRest) history_.pop_front();
   const double each = bytes / static_cast<double>(std::max<size_t>(sharing, 1));
-  // One helper sees only part of a step, so time is kept inside the first half of the turn that is being
+  // One helper sees only part of a step, so time is kept inside the first half of the stint that is being
   // served.
   time_ = std::max(time_, std::clamp(time_ + each, start, start + cost / 2));
 }
@@ -65,7 +65,7 @@ void FairQueue::charge(const RunId& run, double bytes, Instant now) {
   clock_.advance(bytes, waiting_.size(), lane.start, lane.step_cost, now);
 }
 
-FairQueue::Turn FairQueue::turn_of(const RunId& run) const {
+FairQueue::Stint FairQueue::stint_of(const RunId& run) const {
   const Lane& lane = lanes_.at(run);
   return {*lane.step, lane.entries.begin()->since, lane.step_cost};
 }

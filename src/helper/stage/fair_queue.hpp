@@ -17,7 +17,7 @@ namespace tp {
 // The time of fair queueing: the bytes that each who waits has had.
 class VirtualClock {
  public:
-  // For a grant in a turn that has this start and cost.
+  // For a grant in a stint that has this start and cost.
   void advance(double bytes, size_t sharing, double start, double cost, Instant now);
   // A rank that comes late from another helper takes the place that it would have had here.
   [[nodiscard]] double start_for(Instant first_attempt) const;
@@ -38,7 +38,7 @@ class FairQueue {
     uint64_t bytes = 0;
     auto operator<=>(const Entry&) const = default;
   };
-  struct Turn {
+  struct Stint {
     StepIndex step = 0;
     Instant since;
     double cost = 0;
@@ -56,14 +56,14 @@ class FairQueue {
   [[nodiscard]] const Entry& back() const { return *lanes_.at(waiting_.rbegin()->second).entries.rbegin(); }
   // These two require that too, and a run that has an entry.
   [[nodiscard]] const RunId& first_run() const { return waiting_.begin()->second; }
-  [[nodiscard]] Turn turn_of(const RunId& run) const;
+  [[nodiscard]] Stint stint_of(const RunId& run) const;
 
  private:
   struct Lane {
     std::set<Entry> entries;
     double step_cost = 0;
-    std::optional<StepIndex> step;  // The newest that has had a turn.
-    double start = 0;               // That turn, in virtual time.
+    std::optional<StepIndex> step;  // The newest that has had a stint.
+    double start = 0;               // That stint, in virtual time.
     double finish = 0;
   };
 

@@ -8,12 +8,12 @@
 
 namespace tp {
 
-Intake::Intake(Node& node, Depot& depot, Copier& copier, const Seals& seals,
+Intake::Intake(Node& node, Depot& depot, Copier& copier, const Signer& signer,
                std::function<void(const RunId&)> wake_run)
     : node_(node),
       depot_(depot),
       copier_(copier),
-      seals_(seals),
+      signer_(signer),
       wake_run_(std::move(wake_run)),
       disk_(disk_of(node.self.id)),
       credit_(node.loop,
@@ -163,7 +163,7 @@ void Intake::hold(uint64_t id, Incoming& piece) {
   const OfferPiece& offer = piece.arrival.offer();
   std::vector<Record> records;
   for (Result<Record>& record : piece.arrival.take_records()) {
-    if (record) record = seals_.check_earlier_parts(*record).map([&] { return std::move(*record); });
+    if (record) record = signer_.check_earlier_parts(*record).map([&] { return std::move(*record); });
     piece.blocks.push_back(record.map([](const Record& sound) {
       return RecordKey{sound.header.slot, sound.header.digest};
     }));
@@ -216,7 +216,7 @@ Result<> Intake::check_receipts(const OfferPiece& offer, const Stripe& stripe) c
   auto member = stripe.members.begin();
   for (const Receipt& receipt : offer.stripe) {
     const RecordHeader& header = member++->header;
-    if (!seals_.is_genuine(offer.step, {header.slot, header.digest}, receipt))
+    if (!signer_.is_genuine(offer.step, {header.slot, header.digest}, receipt))
       return fail(Code::kInvalid, "a stripe's receipt is not for its record");
     const HelperEntry* holder = node_.directory.helper(receipt.holder);
     if (receipt.disk == disk_ || holder == nullptr || holder->state == HelperState::kLost)
@@ -252,8 +252,8 @@ void Intake::answer_if_done(uint64_t id) {
       copied_keys.push_back(*key);
     }
     if (receipts) {
-      receipts->insert(receipts->begin(),
-                       seals_.receipt(step, *key, node_.self.incarnation, disk_, node_.directory.failures()));
+      receipts->insert(receipts->begin(), signer_.receipt(step, *key, node_.self.incarnation, disk_,
+                                                          node_.directory.failures()));
     }
     answer.blocks.push_back(PerBlock<Receipts>::of(std::move(receipts)));
   }

@@ -1,7 +1,7 @@
 // A piece's way from its offer to its receipts. Nothing here can save a block.
 #pragma once
 
-#include "common/protocol/seals.hpp"
+#include "common/protocol/signer.hpp"
 #include "helper/hold/depot.hpp"
 #include "helper/stage/arrival.hpp"
 #include "helper/stage/copier.hpp"
@@ -13,7 +13,7 @@ namespace tp {
 class Intake {
  public:
   // `wake_run` is called for a run that is unknown here, or whose ledger is parked.
-  Intake(Node& node, Depot& depot, Copier& copier, const Seals& seals,
+  Intake(Node& node, Depot& depot, Copier& copier, const Signer& signer,
          std::function<void(const RunId&)> wake_run);
 
   // Call it once node.draining is set. Only pieces that are being synced go on.
@@ -64,7 +64,7 @@ class Intake {
   Node& node_;
   Depot& depot_;
   Copier& copier_;
-  const Seals& seals_;
+  const Signer& signer_;
   std::function<void(const RunId&)> wake_run_;
   uint64_t disk_;
   Credit credit_;

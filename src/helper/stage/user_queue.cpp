@@ -22,22 +22,22 @@ void UserQueue::schedule(const std::string& name, User& user) {
   waiting_.erase({user.place, name});
   if (user.runs.empty()) return;
   const RunId& run = user.runs.first_run();
-  const FairQueue::Turn turn = user.runs.turn_of(run);
-  if (user.has_begun(run, turn.step)) {
+  const FairQueue::Stint stint = user.runs.stint_of(run);
+  if (user.has_begun(run, stint.step)) {
     user.place = user.finish;
   } else {
-    if (!user.next_start) user.next_start = std::max(clock_.start_for(turn.since), user.finish);
-    user.place = *user.next_start + turn.cost;
+    if (!user.next_start) user.next_start = std::max(clock_.start_for(stint.since), user.finish);
+    user.place = *user.next_start + stint.cost;
   }
   waiting_.emplace(user.place, name);
 }
 
 void UserQueue::charge(const std::string& user, const RunId& run, double bytes, Instant now) {
   User& its = users_.at(user);
-  if (const FairQueue::Turn turn = its.runs.turn_of(run); !its.has_begun(run, turn.step)) {
-    its.begun[run] = turn.step;
+  if (const FairQueue::Stint stint = its.runs.stint_of(run); !its.has_begun(run, stint.step)) {
+    its.begun[run] = stint.step;
     its.start = std::exchange(its.next_start, std::nullopt).value_or(its.finish);
-    its.finish = its.start + turn.cost;
+    its.finish = its.start + stint.cost;
     latest_finish_ = std::max(latest_finish_, its.finish);
   }
   its.runs.charge(run, bytes, now);

@@ -1,7 +1,7 @@
 // The order in which users' requests for credit are served. No I/O.
 //
 // Users share by the same rule as the runs of each do in its FairQueue: a user's packet is the step whose
-// turn it is there. So many runs get a user no more than one does.
+// stint it is there. So many runs get a user no more than one does.
 #pragma once
 
 #include "helper/stage/fair_queue.hpp"
@@ -20,7 +20,7 @@ class UserQueue {
   [[nodiscard]] const Entry* first(const std::function<bool(const Entry&)>& ready) const;
   [[nodiscard]] const Entry& back() const { return users_.at(waiting_.rbegin()->second).runs.back(); }
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
-  // The user is first in line, and a later turn than theirs has had a grant.
+  // The user is first in line, and a later stint than theirs has had a grant.
   [[nodiscard]] bool is_overtaken(const std::string& user) const {
     return !empty() && waiting_.begin()->second == user && waiting_.begin()->first < latest_finish_;
   }
@@ -29,7 +29,7 @@ class UserQueue {
   struct User {
     FairQueue runs;
     std::map<RunId, StepIndex> begun;  // Each run's newest step that has had a grant.
-    double start = 0;                  // The turn of the last of those, in virtual time.
+    double start = 0;                  // The stint of the last of those, in virtual time.
     double finish = 0;
     std::optional<double> next_start;  // Once a further step has waited.
     double place = 0;

@@ -95,18 +95,18 @@ Task<> Dean::hand_out() {
 }
 
 // By rendezvous hashing, so that a new dean picks the helper that may be at it already.
-Task<> Dean::send(Rota::Turn turn) {
+Task<> Dean::send(Rota::Assignment assignment) {
   const auto score = [&](const HelperEntry* helper) {
     const Incarnation other = helper->identity.incarnation;
     return other == node_.self.incarnation
                ? 0
-               : checksum(bytes_of(turn.note), static_cast<uint64_t>(other) + turn.failures);
+               : checksum(bytes_of(assignment.note), static_cast<uint64_t>(other) + assignment.failures);
   };
   const Inbox<Answer<VisitReport>> answers(node_.loop);
   node_.ask(std::ranges::max(node_.directory.ring(), {}, score)->identity.address,
-            VisitRun{turn.note, turn.run, node_.loop.unix_ms()}, kPatience, answers);
+            VisitRun{assignment.note, assignment.run, node_.loop.unix_ms()}, kPatience, answers);
   const Answer<VisitReport> answer = co_await answers;
-  rota_.give_back(turn.note, answer.result ? *answer.result : VisitReport{.problem = "no answer"},
+  rota_.give_back(assignment.note, answer.result ? *answer.result : VisitReport{.problem = "no answer"},
                   node_.loop.now());
   changed_.ring();
 }

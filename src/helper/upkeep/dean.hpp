@@ -22,7 +22,7 @@ class Dean {
   void on_news(const StepNews& news, const Caller& caller);
   Task<> watch_store();
   Task<> hand_out();
-  Task<> send(Rota::Turn turn);
+  Task<> send(Rota::Assignment assignment);
 
   Node& node_;
   Rota rota_;

@@ -35,7 +35,7 @@ void Rota::wake_all(Instant now) {
   }
 }
 
-Rota::Turn Rota::take() {
+Rota::Assignment Rota::take() {
   const std::string note = queue_.extract(queue_.begin()).value().second;
   Entry& entry = entries_.at(note);
   entry.due.reset();

@@ -8,7 +8,7 @@ namespace tp::upkeep {
 
 class Rota {
  public:
-  struct Turn {
+  struct Assignment {
     std::string note;
     std::optional<RunId> run;
     uint32_t failures = 0;  // In a row. It picks the helper.
@@ -24,7 +24,7 @@ class Rota {
   [[nodiscard]] Instant next_due() const { return queue_.empty() ? Instant::max() : queue_.begin()->first; }
   [[nodiscard]] size_t under_way() const { return entries_.size() - queue_.size(); }
   // The one that is due first. Requires that there is one.
-  Turn take();
+  Assignment take();
   void give_back(const std::string& note, const VisitReport& report, Instant now);
 
  private:

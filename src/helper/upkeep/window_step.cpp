@@ -150,7 +150,7 @@ Result<> publish_window(Store& store, const WindowPlan& plan, WindowResult resul
   Manifest& manifest = draft.manifest;
   manifest.published_unix_ms = unix_ms;
   const StepAttributes attributes = std::exchange(draft.index.attributes, {});
-  return put_window_file(store, plan.name, seal_index(manifest, std::move(draft.index), ""), ".index")
+  return put_window_file(store, plan.name, finish_index(manifest, std::move(draft.index), ""), ".index")
       .and_then([&](const std::string& name) {
         manifest.files.back() = name;
         return note_step_number(store, run, step, plan.number, manifest.whole->has_static_fields());

@@ -44,7 +44,7 @@ Result<Buffers> SeatOrder::record_to_stage(const OutgoingBlock& ending) const {
     if (!staged.binding) return fail(closed_error(record->run));
     for (const Incarnation holder : staged.holders)
       earlier[n].holders.push_back(static_cast<uint64_t>(holder));
-    earlier[n].seal = staged.seal;
+    earlier[n].signature = staged.signature;
   }
   record->header.label = ending.label;
   record->body.assign(ending.record.begin() + 1, ending.record.end());

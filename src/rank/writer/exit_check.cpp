@@ -12,7 +12,7 @@ constexpr Duration kNoLimit = 1h;  // Leaving has limits of its own.
 Result<> check_at_exit() {
   const WriterOptions options{.sharing = std::nullopt};
   std::map<std::pair<std::filesystem::path, Key>, Writer> writers;
-  for (const std::shared_ptr<const LastWord>& word : Presence::take_last_words()) {
+  for (const std::shared_ptr<const LastWord>& word : Attendance::take_last_words()) {
     writers.try_emplace({word->path, word->pool.credentials.key}, word->path, word->pool, options)
         .first->second.say(*word);
   }

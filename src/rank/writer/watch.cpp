@@ -18,11 +18,11 @@ constexpr Duration kLongestNoticePeriod = 10min;
 
 }  // namespace
 
-Watch::Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Presence> presence, uint64_t lot,
-             Instant now)
+Watch::Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Attendance> attendance,
+             uint64_t lot, Instant now)
     : declaration_(declaration),
       launch_(std::move(launch)),
-      presence_(std::move(presence)),
+      attendance_(std::move(attendance)),
       lot_(lot),
       sentry_(launch_.is_judge || (launch_.ranks > 1 && launch_.ranks <= kSentries)),
       due_(now),
@@ -31,7 +31,7 @@ Watch::Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Pres
 }
 
 void Watch::note_number(StepIndex step, std::optional<int64_t> number) {
-  if (number) presence_->lock()->names.note(step, *number);
+  if (number) attendance_->lock()->names.note(step, *number);
 }
 
 Error Watch::finished_error(StepIndex last) const {
@@ -40,7 +40,7 @@ Error Watch::finished_error(StepIndex last) const {
 }
 
 void Watch::join() {
-  const auto process = presence_->lock();
+  const auto process = attendance_->lock();
   ++process->connections;
   process->is_checked = false;
 }
@@ -59,7 +59,7 @@ Duration Watch::notice_period() const {
 void Watch::took(const BlockKey& block) {
   const auto [step, slot] = block;
   {
-    const auto process = presence_->lock();
+    const auto process = attendance_->lock();
     process->begin = std::min(process->begin, step);
     process->end = std::max(process->end, step + 1);
     process->is_checked = process->has_waited = false;
@@ -136,7 +136,7 @@ CheckRun Watch::question() {
   CheckRun request{.run = declaration_.id, .visit = {.writer = process_token(), .seat = launch_.seat}};
   Visit& visit = request.visit;
   {
-    const auto process = presence_->lock();
+    const auto process = attendance_->lock();
     visit.serial = ++process->visits;
     visit.leaving = process->connections == 0;
   }
@@ -168,7 +168,7 @@ bool Watch::answered(const CheckRun& question, const Result<RunProgress>& answer
   }
   if (phase_ == Phase::kLeaving) {
     go_on_leaving(answer, now);
-    if (settled()) presence_->lock()->has_waited = true;
+    if (settled()) attendance_->lock()->has_waited = true;
     if (settled() || !answer || answer->state != State::kAsleep) return false;
     due_ = Instant::max();
     return true;
@@ -190,7 +190,7 @@ void Watch::go_on_joining(const Result<RunProgress>& answer, Instant now) {
     due_ = now + pause_;
   }
   if (joining_ || !answer || !launch_.seat || launch_.is_alone()) return;
-  const auto process = presence_->lock();
+  const auto process = attendance_->lock();
   process->has_seat |= !answer->roll.contested.contains(launch_.seat->number);
   turned_away_ = !process->has_seat;
 }
@@ -245,7 +245,7 @@ void Watch::judge(const CheckRun& question, const RunProgress& progress, Instant
 // A connection hears of one, and a process of each only once.
 void Watch::judge_remark(const StepRemark& remark) {
   if (remarked_ || remark.message.empty()) return;
-  const auto process = presence_->lock();
+  const auto process = attendance_->lock();
   if (!launch_.is_judge && (remark.step < process->begin || remark.step >= process->end)) return;
   if (std::exchange(process->remarked, remark.step) == remark.step) return;
   remarked_ = true;
@@ -266,7 +266,7 @@ void Watch::judge_blockage(Blockage& blockage, const RunProgress& progress, Inst
                    (doom_ ? doom_->message : describe_gap(declaration_, progress, name(progress.incomplete)));
   if (now - blockage.since < Blockage::kNoticeAfter) return;
   blockage.dead_end = doom_;
-  if (!doom_ && launch_.is_alone() && blockage.is_closing && presence_->lock()->connections == 1)
+  if (!doom_ && launch_.is_alone() && blockage.is_closing && attendance_->lock()->connections == 1)
     blockage.dead_end = gap_error(declaration_, launch_, progress, name(progress.incomplete));
 }
 

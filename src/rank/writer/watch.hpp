@@ -3,9 +3,9 @@
 #pragma once
 
 #include "rank/client/session.hpp"
+#include "rank/writer/attendance.hpp"
 #include "rank/writer/blockage.hpp"
 #include "rank/writer/gaps.hpp"
-#include "rank/writer/presence.hpp"
 
 namespace tp {
 
@@ -18,7 +18,7 @@ class Watch {
   };
 
   // `lot` is random, and spreads the calls and notices of a job's ranks.
-  Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Presence> presence, uint64_t lot,
+  Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Attendance> attendance, uint64_t lot,
         Instant now);
   Watch(const Watch&) = delete;
   Watch& operator=(const Watch&) = delete;
@@ -67,11 +67,11 @@ class Watch {
   [[nodiscard]] bool must_tell_end() const { return leave_.last && !end_is_told_; }
   void note_number(StepIndex step, std::optional<int64_t> number);
   [[nodiscard]] std::string name(StepIndex step) const {
-    return presence_->lock()->names.of(declaration_, step);
+    return attendance_->lock()->names.of(declaration_, step);
   }
   [[nodiscard]] Error finished_error(StepIndex last) const;
   // Past the steps that the process answers for.
-  [[nodiscard]] StepIndex end() const { return launch_.is_judge ? kMaxSteps : presence_->lock()->end; }
+  [[nodiscard]] StepIndex end() const { return launch_.is_judge ? kMaxSteps : attendance_->lock()->end; }
 
  private:
   enum class Phase : uint8_t { kWriting, kLeaving, kLeft };
@@ -83,7 +83,7 @@ class Watch {
   void judge_blockage(Blockage& blockage, const RunProgress& progress, Instant now);
   void judge_overtaking(const RunProgress& progress, Instant now);
   void found(Error error) { warning_ = failure_ = std::move(error); }
-  void note_checked() { presence_->lock()->is_checked = true; }
+  void note_checked() { attendance_->lock()->is_checked = true; }
   [[nodiscard]] Duration notice_period() const;
 
   // In watch_leaving.cpp.
@@ -98,7 +98,7 @@ class Watch {
 
   const Declaration& declaration_;
   const Launch launch_;
-  const std::shared_ptr<Presence> presence_;
+  const std::shared_ptr<Attendance> attendance_;
   const uint64_t lot_;
   bool sentry_;  // It is one of the few ranks of the run that keep asking.
 

@@ -30,7 +30,7 @@ void Watch::leave(const Leave& how, Instant now) {
 }
 
 void Watch::hang_up() {
-  if (std::exchange(phase_, Phase::kLeft) == Phase::kWriting) --presence_->lock()->connections;
+  if (std::exchange(phase_, Phase::kLeft) == Phase::kWriting) --attendance_->lock()->connections;
   due_ = Instant::max();
 }
 
@@ -44,7 +44,7 @@ bool Watch::is_worth_awaiting(const RunProgress& progress) const {
 
 void Watch::go_on_leaving(const Result<RunProgress>& answer, Instant now) {
   if (settled()) return;
-  if (!answer && leave_.at_exit && presence_->lock()->has_waited) return hang_up();
+  if (!answer && leave_.at_exit && attendance_->lock()->has_waited) return hang_up();
   const bool is_heard = answer && answer->state != State::kAsleep;
   if (is_heard && !is_worth_awaiting(*answer)) return hang_up();
   // One rank that learns of a fault is enough to fail a job, and many others are still to leave.
@@ -110,9 +110,9 @@ void Watch::judge_leaving(const RunProgress& progress) {
       has_gap && progress.roll.present == 0 && !launch_.is_worker && !launch_.has_judge;
   const bool is_last_word = leave_.at_exit || (leave_.is_done && launch_.ranks == 1);
   if (!keeps_seat && (is_last_word || !is_unattended)) note_checked();
-  const bool has_waited = leave_.at_exit && presence_->lock()->has_waited;
+  const bool has_waited = leave_.at_exit && attendance_->lock()->has_waited;
   if (is_unattended && is_last_word && is_among_last && (has_waited || !is_worth_awaiting(progress)) &&
-      std::exchange(presence_->lock()->noticed, progress.incomplete) != progress.incomplete) {
+      std::exchange(attendance_->lock()->noticed, progress.incomplete) != progress.incomplete) {
     notices_.push_back(describe_gap(declaration_, progress, name(progress.incomplete)) +
                        ". No later step is published until another process sends the rest");
   }

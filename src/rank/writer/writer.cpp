@@ -21,8 +21,8 @@ Writer::Run::Run(Declaration declared, Session::RunHandle opened, Launch launche
     : declaration(std::move(declared)),
       handle(opened),
       launch(std::move(launched)),
-      presence(Presence::of(digest_of(bytes_of(serialize(declaration))))),
-      watch(declaration, launch, presence, mix(process_token(), opened), now()) {}
+      attendance(Attendance::of(digest_of(bytes_of(serialize(declaration))))),
+      watch(declaration, launch, attendance, mix(process_token(), opened), now()) {}
 
 std::string Writer::Run::describe_unsaved() const {
   return backlog.empty() ? "" : backlog.describe_unsaved() + watch.cause();
@@ -31,7 +31,7 @@ std::string Writer::Run::describe_unsaved() const {
 Result<> Writer::Run::take_failure() {
   Result<> wrong = watch.take_failure();
   Result<> lost = backlog.take_failure();
-  if (!wrong || !lost) presence->lock()->is_checked = true;
+  if (!wrong || !lost) attendance->lock()->is_checked = true;
   if (lost) return wrong;
   if (!wrong && !lost.error().message.ends_with(wrong.error().message))
     lost.error().message += ". Also, " + wrong.error().message;

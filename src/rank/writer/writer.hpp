@@ -51,7 +51,7 @@ class Writer {
     const Declaration declaration;
     const Session::RunHandle handle;
     const Launch launch;
-    const std::shared_ptr<Presence> presence;
+    const std::shared_ptr<Attendance> attendance;
     Backlog backlog{declaration};  // These three are guarded by the Writer's mutex.
     Watch watch;
     std::map<uint32_t, SeatSteps> seats;
@@ -110,7 +110,7 @@ class Writer {
  private:
   using Lock = std::unique_lock<std::mutex>;
   // A put that has timed out keeps its place for a moment, since bindings wait in slices.
-  struct Turn {
+  struct Waiter {
     std::thread::id thread;
     Instant kept_until = Instant::max();
   };
@@ -176,7 +176,7 @@ class Writer {
   std::condition_variable work_;
   Instant work_due_ = Instant::max();  // When the background thread wakes by itself.
   std::list<Run> runs_;
-  std::list<Turn> waiting_for_room_;  // First come, first served.
+  std::list<Waiter> waiting_for_room_;  // First come, first served.
   std::map<std::thread::id, size_t> copying_bytes_;
   std::deque<Copy> copies_;
   std::deque<std::pair<Seated, PartJob>> parts_;

@@ -144,8 +144,8 @@ Result<> Writer::collect_losses() {
     if (failed && !run.backlog.empty()) failed = run.watch.take_dead_end();
     auto word = std::make_shared<LastWord>(
         LastWord{path_, pool_file_, run.declaration, run.launch, run.watch.last_step()});
-    if (!run.backlog.empty()) run.presence->lock()->is_checked = true;
-    if (!run.watch.is_turned_away()) run.presence->lock()->last_word = std::move(word);
+    if (!run.backlog.empty()) run.attendance->lock()->is_checked = true;
+    if (!run.watch.is_turned_away()) run.attendance->lock()->last_word = std::move(word);
     add(failed);
   }
   return losses.message.empty() ? Result<>() : fail(std::move(losses));

@@ -9,7 +9,7 @@
 namespace tp {
 namespace {
 
-constexpr Duration kTurnKeptFor = 100ms;
+constexpr Duration kPlaceKeptFor = 100ms;
 // Each retry of a send does that work again, and it counts against the call's 2 s. The attempt does the rest.
 constexpr Duration kOnePassTime = 50ms;
 
@@ -66,7 +66,7 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout, Duratio
     const Result<SendReport> report = send(run, block);
     if (!report || report->outcome == Outcome::kSaved) return report.map([](const SendReport& /*saved*/) {});
     // It cannot be called "not taken" any more.
-    if (report->outcome == Outcome::kInDoubt && !has_time(kAnswerBy + kTurnKeptFor)) {
+    if (report->outcome == Outcome::kInDoubt && !has_time(kAnswerBy + kPlaceKeptFor)) {
       const Lock lock(mutex_);
       copying_bytes_[std::this_thread::get_id()] = bytes;
       break;
@@ -113,13 +113,14 @@ Result<> Writer::copy_to_slab(size_t bytes, Slab& slab, Lock& lock,
 Result<bool> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration timeout, bool may_pass) {
   Lock lock(mutex_);
   end_copy();
-  auto turn = std::ranges::find(waiting_for_room_, std::this_thread::get_id(), &Turn::thread);
-  if (turn == waiting_for_room_.end()) turn = waiting_for_room_.insert(turn, {std::this_thread::get_id()});
-  turn->kept_until = Instant::max();
+  auto waiter = std::ranges::find(waiting_for_room_, std::this_thread::get_id(), &Waiter::thread);
+  if (waiter == waiting_for_room_.end())
+    waiter = waiting_for_room_.insert(waiter, {std::this_thread::get_id()});
+  waiter->kept_until = Instant::max();
   const auto has_room = [&] {
     while (waiting_for_room_.front().kept_until <= now()) waiting_for_room_.pop_front();
     const size_t held = held_bytes();
-    return turn == waiting_for_room_.begin() && (held == 0 || held + bytes <= options_.buffer_bytes);
+    return waiter == waiting_for_room_.begin() && (held == 0 || held + bytes <= options_.buffer_bytes);
   };
   const auto is_awaited = [&] {
     const StepIndex refused = run.watch.refused_from();
@@ -130,9 +131,9 @@ Result<bool> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration ti
   const bool fits = has_room();
   const bool ready = fits || (may_pass && is_awaited());
   if (ready || timeout <= 0s) {
-    waiting_for_room_.erase(turn);
+    waiting_for_room_.erase(waiter);
   } else {
-    turn->kept_until = now() + kTurnKeptFor;
+    waiter->kept_until = now() + kPlaceKeptFor;
   }
   if (!waiting_for_room_.empty()) progress_.notify_all();
   if (Result<> admitted = admit_put(run, step); !admitted) return fail(admitted.error());

@@ -36,7 +36,8 @@ Task<> DishonestClient::commit_unstaged_bytes(Slot slot) {
       {}, {genuine}, twice.front(), {genuine, renamed}, of_other_bytes.front()};
   for (const Receipts& claim : claims) co_await prepare_and_commit(key, claim);
   const ConfigId config = scene_.history.runs.at(step_.run).entry.ledger.id;
-  const Staged made_up{Binding{config, {9, genuine.holder, 9}, key.digest}, {genuine.holder}, genuine.seal};
+  const Staged made_up{
+      Binding{config, {9, genuine.holder, 9}, key.digest}, {genuine.holder}, genuine.signature};
   co_await commit(key, made_up);
   scene_.scheduler.count("cheat_with_unstaged_bytes");
 }

@@ -8,11 +8,11 @@
 
 namespace tp {
 
-using SealKey = std::array<unsigned char, 32>;  // The same for all of a pool's helpers.
+using SigningKey = std::array<unsigned char, 32>;  // The same for all of a pool's helpers.
 
-class Seals {
+class Signer {
  public:
-  explicit Seals(const SealKey& key) : key_(key) {}
+  explicit Signer(const SigningKey& key) : key_(key) {}
 
   [[nodiscard]] Receipt receipt(const StepName& step, const RecordKey& key, Incarnation holder, uint64_t disk,
                                 uint32_t failures = 1) const;
@@ -33,9 +33,9 @@ class Seals {
 
  private:
   template <class... Fields>
-  [[nodiscard]] uint64_t seal(uint16_t type, const Fields&... fields) const;
+  [[nodiscard]] uint64_t sign(uint16_t type, const Fields&... fields) const;
 
-  SealKey key_;
+  SigningKey key_;
 };
 
 }  // namespace tp

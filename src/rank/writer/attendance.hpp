@@ -11,7 +11,7 @@ namespace tp {
 
 struct LastWord;
 
-class Presence {
+class Attendance {
  public:
   struct State {
     uint64_t connections = 0;  // That are writing. The process has left once none is.
@@ -28,12 +28,12 @@ class Presence {
     std::shared_ptr<const LastWord> last_word;
   };
 
-  // The process's one presence in that run, whichever pool it is of. A forked child starts with none.
-  static std::shared_ptr<Presence> of(const Digest& run);
+  // The process's one attendance in that run, whichever pool it is of. A forked child starts with none.
+  static std::shared_ptr<Attendance> of(const Digest& run);
   // The last words for all runs that have no connection and are not checked. Each is given once.
   static std::vector<std::shared_ptr<const LastWord>> take_last_words();
 
-  // Holds a lock for as long as it lives, as for the expression `presence.lock()->end`.
+  // Holds a lock for as long as it lives, as for the expression `attendance.lock()->end`.
   [[nodiscard]] std::unique_ptr<State, void (*)(State*)> lock();
 
  private:

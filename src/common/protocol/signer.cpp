@@ -1,4 +1,4 @@
-#include "common/protocol/seals.hpp"
+#include "common/protocol/signer.hpp"
 
 #include <sodium.h>
 
@@ -8,7 +8,7 @@ namespace tp {
 
 // SipHash-2-4. A forger would have to try its 64 bits one call at a time.
 template <class... Fields>
-uint64_t Seals::seal(uint16_t type, const Fields&... fields) const {
+uint64_t Signer::sign(uint16_t type, const Fields&... fields) const {
   const std::string text = serialize(std::tie(type, fields...));
   std::array<unsigned char, crypto_shorthash_BYTES> code{};
   crypto_shorthash(code.data(), reinterpret_cast<const unsigned char*>(text.data()), text.size(),
@@ -16,17 +16,17 @@ uint64_t Seals::seal(uint16_t type, const Fields&... fields) const {
   return std::bit_cast<uint64_t>(code);
 }
 
-Receipt Seals::receipt(const StepName& step, const RecordKey& key, Incarnation holder, uint64_t disk,
-                       uint32_t failures) const {
-  return {holder, disk, seal(OfferPiece::kType, step, key, holder, disk, failures), failures};
+Receipt Signer::receipt(const StepName& step, const RecordKey& key, Incarnation holder, uint64_t disk,
+                        uint32_t failures) const {
+  return {holder, disk, sign(OfferPiece::kType, step, key, holder, disk, failures), failures};
 }
 
-bool Seals::is_genuine(const StepName& step, const RecordKey& key, const Receipt& shown) const {
-  return shown.seal == receipt(step, key, shown.holder, shown.disk, shown.failures).seal;
+bool Signer::is_genuine(const StepName& step, const RecordKey& key, const Receipt& shown) const {
+  return shown.signature == receipt(step, key, shown.holder, shown.disk, shown.failures).signature;
 }
 
-Result<Holders> Seals::holders_of(const StepName& step, const RecordKey& key, const Receipts& receipts,
-                                  uint32_t failures) const {
+Result<Holders> Signer::holders_of(const StepName& step, const RecordKey& key, const Receipts& receipts,
+                                   uint32_t failures) const {
   if (receipts.size() > kMaxHolders)
     return fail(Code::kInvalid, "a block has at most {} receipts", kMaxHolders);
   Holders holders;
@@ -42,21 +42,21 @@ Result<Holders> Seals::holders_of(const StepName& step, const RecordKey& key, co
   return holders;
 }
 
-Staged Seals::staged(const StepName& step, Slot slot, const Binding& binding, Holders holders) const {
-  const uint64_t code = seal(PrepareBlocks::kType, step, slot, binding, holders);
+Staged Signer::staged(const StepName& step, Slot slot, const Binding& binding, Holders holders) const {
+  const uint64_t code = sign(PrepareBlocks::kType, step, slot, binding, holders);
   return {binding, std::move(holders), code};
 }
 
-bool Seals::is_genuine(const StepName& step, const RecordKey& key, const Staged& staged) const {
+bool Signer::is_genuine(const StepName& step, const RecordKey& key, const Staged& staged) const {
   return staged.binding->digest == key.digest &&
-         staged.seal == seal(PrepareBlocks::kType, step, key.slot, *staged.binding, staged.holders);
+         staged.signature == sign(PrepareBlocks::kType, step, key.slot, *staged.binding, staged.holders);
 }
 
-Result<> Seals::check_earlier_parts(const Record& record) const {
+Result<> Signer::check_earlier_parts(const Record& record) const {
   const RecordHeader& header = record.header;
   for (uint32_t n = 0; header.part && n < header.part->earlier.size(); ++n) {
     const EarlierPart& part = header.part->earlier[n];
-    const Staged shown{binding_of_part(part.digest), holders_in(part), part.seal};
+    const Staged shown{binding_of_part(part.digest), holders_in(part), part.signature};
     if (!is_genuine({record.run, header.step}, {part_slot(header.slot, n), part.digest}, shown))
       return fail(Code::kInvalid, "writer {} ends a step whose part {} is not staged", header.slot, n);
   }

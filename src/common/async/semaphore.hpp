@@ -7,37 +7,37 @@
 namespace tp {
 
 // It must outlive the tasks that use it.
-class Turns {
+class Semaphore {
   struct Place {
     Bell called;
-    bool has_turn = false;
+    bool has_permit = false;
   };
   struct GiveBack {
     std::list<Place>::iterator place;
-    void operator()(Turns* turns) const {
-      (place->has_turn ? turns->holding_ : turns->waiting_).erase(place);
-      turns->call_next();
+    void operator()(Semaphore* semaphore) const {
+      (place->has_permit ? semaphore->holding_ : semaphore->waiting_).erase(place);
+      semaphore->call_next();
     }
   };
 
  public:
   // Given back when it is destroyed, also with an abandoned task.
-  using Turn = std::unique_ptr<Turns, GiveBack>;
+  using Permit = std::unique_ptr<Semaphore, GiveBack>;
 
-  Turns(Loop& loop, size_t at_once) : loop_(loop), at_once_(at_once) {}
+  Semaphore(Loop& loop, size_t at_once) : loop_(loop), at_once_(at_once) {}
 
-  Task<Turn> take() {
+  Task<Permit> take() {
     const auto place = waiting_.insert(waiting_.end(), Place{Bell(loop_)});
-    Turn turn(this, GiveBack{place});
+    Permit permit(this, GiveBack{place});
     call_next();
     co_await place->called;
-    co_return turn;
+    co_return permit;
   }
 
  private:
   void call_next() {
     while (!waiting_.empty() && holding_.size() < at_once_) {
-      waiting_.front().has_turn = true;
+      waiting_.front().has_permit = true;
       waiting_.front().called.ring();
       holding_.splice(holding_.end(), waiting_, waiting_.begin());
     }
