@@ -144,6 +144,7 @@ Plain bugs are not listed. They are in [bugs/](bugs), or among this folder's oth
 - [What the fixes for lost data and wrong answers cost](cost-of-the-fixes.md)
 - [Three versions on one machine](one-machine-figures.md)
 - [Swings on one machine](scale-one-machine.md)
+- [The final design on many machines](scale-runs.md)
 - [Runs on several machines](several-machines.md)
 - [Scale before the uplink](scale-with-turns.md). **Superseded** by [send-path](send-path.md).
 - [A second check against the promises](second-check.md)

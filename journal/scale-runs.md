@@ -1,0 +1,14 @@
+# The final design on many machines
+
+## What one machine left open
+
+On one busy 32-core machine, at dd532224:
+
+- `tools/swings.py --sizes 64 256 64` (80,000 ranks) lost nothing, but stalled for 3.7 to 7.8 s and had 56 IN_DOUBT. A block cost the ranks and uplinks 0.74 ms of CPU, and the pool 1.06 ms.
+- With 160,120 ranks, 128 helpers saved a burst in about 6 s. As the pool grew to 1,024 helpers on 19 cores, the load average passed 7,000 and sends almost stopped. We ended the run after 160 s.
+
+So one machine cannot tell a fault of the design from a want of cores, and it has neither real links nor room for 671 GB. Three questions need more machines:
+
+1. Does the gain behind capped links hold on real links, with a helper killed or paused in the burst? That takes the rig: 25 VMs of 4 cores.
+2. Given the CPU that they need, do 160,000 ranks on 128 to 1,024 helpers stall for at most 2 s, with no IN_DOUBT? At the costs above, a burst in 2 s takes 60 cores of senders and 85 of helpers, before the tunnels' share. We use 24 and 32 VMs.
+3. What are the stall and the lag of the brief's full load, beside the floor? To compare with the last such run it takes the same 233 VMs, once, after the rig has passed.
