@@ -58,7 +58,7 @@ class WaitingRecords : public Waiting {
     const uint64_t serial = blocks.size();
     Waitlist::Block& block = blocks.emplace_back(Waitlist::Block{
         {{"jet", "0"}, 8}, 0, {.slot = slot}, false, size, loop.now(), serial, serial, [] {}});
-    block.shrink = [this, slot] { asked_to_shrink.push_back(slot); };
+    block.shrink = [this, slot](bool /*has_left*/) { asked_to_shrink.push_back(slot); };
     waitlist.add(block);
     if (is_ready) waitlist.supply(block, Buffer(std::string(size, 'x')));
     waitlist.pump();
@@ -83,6 +83,33 @@ TEST_F(WaitingRecords, ASmallerOneReplacesOneThatIsReadyAndALargerOneDoesNot) {
   waitlist.remove(blocks[0]);
   waitlist.pump();
   EXPECT_THAT(offers.back().piece.records, ElementsAre(500));
+}
+
+TEST_F(WaitingRecords, OneThatLeavesAloneAndSlowlyShrinksAndStartsAgain) {
+  add_record(0, kPieceBytes);
+  for (const size_t copy : {0, 1}) offers[copy].caller.report_progress(0);
+  EXPECT_THAT(asked_to_shrink, ElementsAre());
+  ASSERT_EQ(waitlist.next_pump(), loop.now() + kQueueSlack);
+  loop.run_for(kQueueSlack);
+  waitlist.pump();
+  EXPECT_THAT(asked_to_shrink, ElementsAre(0));
+  waitlist.supply(blocks[0], Buffer(std::string(kPieceBytes / 2, 'x')));
+  waitlist.pump();
+  ASSERT_EQ(offers.size(), 4);
+  EXPECT_THAT(offers.back().piece.records, ElementsAre(kPieceBytes / 2));
+  EXPECT_EQ(placer.held_bytes(), kPieceBytes / 2);
+}
+
+TEST_F(WaitingRecords, OneWithACopyThatIsWellOnItsWayGoesOn) {
+  add_record(0, kPieceBytes);
+  for (const uint64_t arrived : {uint64_t{0}, kChunkBytes, 3 * kChunkBytes})
+    offers[0].caller.report_progress(arrived);
+  loop.run_for(kQueueSlack);
+  waitlist.pump();
+  EXPECT_THAT(asked_to_shrink, ElementsAre());
+  waitlist.supply(blocks[0], Buffer(std::string(kPieceBytes / 2, 'x')));
+  waitlist.pump();
+  EXPECT_EQ(offers.size(), 2);
 }
 
 TEST_F(Waiting, RunsTakeTurnsAndTheRestWaitsForTheWindow) {

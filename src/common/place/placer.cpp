@@ -76,6 +76,20 @@ uint64_t Placer::waiting_bytes() const {
   return bytes;
 }
 
+uint64_t Placer::unsent_bytes(const StepName& step, const RecordKey& key) const {
+  const auto job = std::ranges::find_if(jobs_, [&](const auto& item) {
+    const Piece& piece = item.second.piece;
+    return piece.keys.size() == 1 && piece.keys.front() == key && piece.step == step.step &&
+           piece.run.id == step.run;
+  });
+  if (job == jobs_.end() || !job->second.holders.empty()) return 0;
+  uint64_t sent = 0;
+  for (const auto& [number, copy] : copies_) {
+    if (&copy.job == &job->second) sent = std::max(sent, copy.flight.sent());
+  }
+  return job->second.size - sent;
+}
+
 std::string Placer::trouble(const RunId& run) const {
   for (const auto& [serial, job] : jobs_) {
     if (job.piece.run.id == run && !job.trouble.empty()) return job.trouble;

@@ -87,6 +87,8 @@ class Placer {
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
   [[nodiscard]] uint64_t held_bytes(const RunId& run) const;
   [[nodiscard]] uint64_t waiting_bytes() const;  // Of pieces with a copy that has not left.
+  // What every copy has yet to send of a piece that is this one block. 0 if there is no such piece.
+  [[nodiscard]] uint64_t unsent_bytes(const StepName& step, const RecordKey& key) const;
   // Why the run's oldest piece is not placed, if a helper has refused or failed it.
   [[nodiscard]] std::string trouble(const RunId& run) const;
 

@@ -79,12 +79,12 @@ void Effort::on_fetch() {
   changed_.ring();
 }
 
-void Effort::start_shrinking(Workers& workers) {
+void Effort::start_shrinking(Workers& workers, bool has_left) {
   if (submitted_ && !is_raw_ && shrink_piece_ && !std::exchange(has_begun_shrinking_, true))
-    scope_.spawn(shrink(workers));
+    scope_.spawn(shrink(workers, has_left));
 }
 
-Task<> Effort::shrink(Workers& workers) {
+Task<> Effort::shrink(Workers& workers, bool has_left) {
   if (const std::optional<ShrunkAhead> ahead = shrunk_ahead_) {
     co_await sleep(loop_, ahead->took);
     record_ = ahead->record;
@@ -97,7 +97,7 @@ Task<> Effort::shrink(Workers& workers) {
       offload(workers, Lane::kSpare, work, shrunk);
       record_ = co_await shrunk;
       // On a shared core it may have to leave before the end. Each supply costs the uplink a copy.
-      supply_if_under(supplied_bytes_ / 6 * 5);
+      if (!has_left) supply_if_under(supplied_bytes_ / 6 * 5);
     }
   }
   supply_if_under(supplied_bytes_);

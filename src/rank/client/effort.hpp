@@ -28,7 +28,7 @@ class Effort : public std::enable_shared_from_this<Effort> {
 
   void on_fetch();
   // Nothing waits for it: a fetch gets the record as it is by then.
-  void start_shrinking(Workers& workers);
+  void start_shrinking(Workers& workers, bool has_left);
   void note_reason(std::string reason) { reason_ = std::move(reason); }
 
   [[nodiscard]] bool is_staged() const { return answer_ && *answer_; }
@@ -41,7 +41,7 @@ class Effort : public std::enable_shared_from_this<Effort> {
 
  private:
   Result<> encode_some(const OutgoingBlock& block);
-  Task<> shrink(Workers& workers);
+  Task<> shrink(Workers& workers, bool has_left);
   void supply_if_under(uint64_t bytes);
   void submit(const OutgoingBlock& block, bool is_raw);
   [[nodiscard]] Buffers raw_values(const OutgoingBlock& block) const;

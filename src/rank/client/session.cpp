@@ -45,7 +45,7 @@ class Session::State {
     };
     line_.on_shrink = [this](const Shrink& shrink) {
       if (const EffortRef effort = find(shrink.ticket); effort && shrinkers_ != nullptr)
-        effort->start_shrinking(*shrinkers_);
+        effort->start_shrinking(*shrinkers_, shrink.has_left);
     };
     line_.on_beat = [this](const Beat& beat) {
       for (const auto& [ticket, reason] : beat.reasons) {

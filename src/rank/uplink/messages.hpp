@@ -65,7 +65,8 @@ struct Fetch {
 struct Shrink {
   static constexpr uint16_t kType = 27;
   uint64_t ticket = 0;
-  MSGPACK_DEFINE(ticket)
+  bool has_left = false;  // So it would have to start again, and only the final record is of use.
+  MSGPACK_DEFINE(ticket, has_left)
 };
 
 // The payload is the block's bytes. A record may have shrunk since it was submitted, or last supplied.

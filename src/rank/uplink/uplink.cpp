@@ -141,8 +141,10 @@ void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer
       .serial = ++last_serial_,
       .rank = caller.link(),
       .fetch = [this, link = caller.link(), ticket = request.ticket] { to_ranks_.tell(link, Fetch{ticket}); },
-      .shrink = [this, link = caller.link(),
-                 ticket = request.ticket] { to_ranks_.tell(link, Shrink{ticket}); },
+      .shrink =
+          [this, link = caller.link(), ticket = request.ticket](bool has_left) {
+            to_ranks_.tell(link, Shrink{ticket, has_left});
+          },
       .heard = loop_.now()};
   const auto [place, is_new] =
       ranks_.at(caller.link()).blocks.try_emplace(request.ticket, *this, std::move(block), caller);

@@ -5,16 +5,32 @@
 namespace tp {
 
 Inbox<Result<Receipts>> Waitlist::add(Block& block) {
-  block.piece.reset();
-  Run& run = runs_[block.run.id];
-  block.striped_size = striped_size(block);
+  enqueue(block);
+  Run& run = runs_.at(block.run.id);
   if (block.striped_size > 0)
     run.is_gathering = loop_.now() < std::exchange(run.gap_ends, loop_.now() + kLongestGap);
-  run.unfetched.insert(&block);
-  run.bytes += block.size;
   if (!block.is_raw && block.size >= std::min(least_striped_bytes_, kMessageBytes))
     run.may_shrink.insert(&block);
   return block.placed.emplace(loop_);
+}
+
+void Waitlist::enqueue(Block& block) {
+  call_back(block);
+  block.striped_size = striped_size(block);
+  Run& run = runs_[block.run.id];
+  run.unfetched.insert(&block);
+  run.bytes += block.size;
+}
+
+void Waitlist::call_back(Block& block) {
+  if (const std::optional<Instant> left = std::exchange(block.left_alone, std::nullopt))
+    leavers_.erase({*left, block.serial});
+  block.piece.reset();
+}
+
+uint64_t Waitlist::unsent_bytes(const Block& block) const {
+  if (!block.left_alone) return 0;
+  return placer_.unsent_bytes({block.run.id, block.step}, {block.raw.slot, block.raw.digest});
 }
 
 uint64_t Waitlist::striped_size(const Block& block) const {
@@ -37,6 +53,7 @@ bool Waitlist::awaits_bytes(const Block& block) const {
 }
 
 void Waitlist::supply(Block& block, Buffer bytes) {
+  if (!bytes.empty() && bytes.size() + kMessageBytes < unsent_bytes(block)) enqueue(block);
   const auto found = runs_.find(block.run.id);
   const bool fits = block.is_raw ? bytes.size() == block.size : !bytes.empty() && bytes.size() <= block.size;
   if (found == runs_.end() || !fits) return;
@@ -64,7 +81,7 @@ void Waitlist::take_out(Run& run, Block& block) {
 
 void Waitlist::remove(Block& block) {
   if (const auto run = runs_.find(block.run.id); run != runs_.end()) take_out(run->second, block);
-  block.piece.reset();
+  call_back(block);
 }
 
 uint64_t Waitlist::held_bytes() const {
@@ -136,10 +153,11 @@ void Waitlist::pump() {
   for (Run* run : in_turn) fetch_ahead(*run, held);
   for (const auto& [id, run] : runs_) close_stripes(id, run);
   ask_to_shrink();
+  ask_slow_leavers_to_shrink();
 }
 
 Instant Waitlist::next_pump() const {
-  Instant next = Instant::max();
+  Instant next = leavers_.empty() ? Instant::max() : leavers_.begin()->first.first + kQueueSlack;
   for (const auto& [id, run] : runs_) next = std::min(next, run.is_gathering ? run.gap_ends : next);
   return next;
 }
@@ -151,7 +169,15 @@ void Waitlist::ask_to_shrink() {
   if (backlog <= placer_.window()) return;
   for (auto& [id, run] : runs_) {
     if (run.may_shrink.empty() || placer_.wants(id)) continue;
-    for (const Block* block : std::exchange(run.may_shrink, {})) block->shrink();
+    for (const Block* block : std::exchange(run.may_shrink, {})) block->shrink(false);
+  }
+}
+
+// A rank with an uplink of its own has no backlog, however slow its link is.
+void Waitlist::ask_slow_leavers_to_shrink() {
+  while (!leavers_.empty() && leavers_.begin()->first.first + kQueueSlack <= loop_.now()) {
+    const Block& block = *leavers_.extract(leavers_.begin()).mapped();
+    if (unsent_bytes(block) > block.size / 2) block.shrink(true);
   }
 }
 
@@ -223,6 +249,8 @@ void Waitlist::send_piece(Run& run) {
     for (size_t i = 0; i < answers.size(); ++i) answers[i].push(std::move(receipts[i]));
   });
   for (Block* block : blocks) block->piece = ticket;
+  if (blocks.size() > 1 || first.is_raw || size <= 2 * kChunkBytes) return;
+  leavers_[{blocks.front()->left_alone.emplace(loop_.now()), first.serial}] = blocks.front();
 }
 
 Piece Waitlist::take_piece(Run& run, std::span<Block* const> blocks) {

@@ -1,7 +1,8 @@
 // The blocks that wait in an uplink, tied to no helper. It fetches their bytes a little ahead of the window,
 // and makes a piece of whatever is ready when there is room: lowest step first, and the runs in turn.
 // Records that may get parity leave one at a time, smallest first. So a stripe's are of like sizes, and the
-// large ones have the most time to shrink.
+// large ones have the most time to shrink. A record that leaves alone, and slowly, may shrink and start
+// again.
 #pragma once
 
 #include <set>
@@ -23,14 +24,15 @@ class Waitlist {
     Instant since;
     uint64_t serial = 0;
     LinkId rank = 0;
-    std::function<void()> fetch;           // Asks its rank for the bytes.
-    std::function<void()> shrink = [] {};  // Asks it for fewer.
-    Instant heard;                         // When its rank last showed life.
+    std::function<void()> fetch;                                           // Asks its rank for the bytes.
+    std::function<void(bool has_left)> shrink = [](bool /*has_left*/) {};  // Asks it for fewer.
+    Instant heard;                                                         // When its rank last showed life.
 
     // The Waitlist's own.
     std::optional<Inbox<Result<Receipts>>> placed;
     std::optional<Instant> fetched;
-    uint64_t striped_size = 0;  // Its size, or 0 if it is not for a stripe.
+    std::optional<Instant> left_alone;  // As a piece of its own, in no stripe.
+    uint64_t striped_size = 0;          // Its size, or 0 if it is not for a stripe.
     Buffer bytes;
     Placer::Ticket piece;
   };
@@ -44,7 +46,7 @@ class Waitlist {
   void remove(Block& block);
   // Call it when there may be room, and now and then, since a rank may not answer a fetch.
   void pump();
-  // When pump() is due at the latest, for a stripe that waits for more ranks.
+  // When pump() is due at the latest, for a stripe that waits for more ranks or a record that has left alone.
   [[nodiscard]] Instant next_pump() const;
   // Nothing is sent before the first.
   void note_view() { has_view_ = true; }
@@ -88,6 +90,10 @@ class Waitlist {
   Piece take_piece(Run& run, std::span<Block* const> blocks);
   void fetch_ahead(Run& run, uint64_t& held);
   void ask_to_shrink();
+  void ask_slow_leavers_to_shrink();
+  [[nodiscard]] uint64_t unsent_bytes(const Block& block) const;
+  void enqueue(Block& block);
+  void call_back(Block& block);
   void take_out(Run& run, Block& block);
   [[nodiscard]] uint64_t held_bytes() const;
   [[nodiscard]] bool fits_own_room(const Block& block, uint64_t ahead) const;
@@ -98,6 +104,7 @@ class Waitlist {
   Loop& loop_;
   Placer& placer_;
   std::map<RunId, Run> runs_;
+  std::map<std::pair<Instant, uint64_t>, Block*> leavers_;  // Alone and lately, by when and by serial.
   uint64_t least_striped_bytes_;
   bool has_view_ = false;
   uint64_t turns_ = 0;
