@@ -36,8 +36,14 @@ def drain_beside_a_loss(site):
             leaver.await_drained()
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="it waits to tell the dead member")
 def test_a_member_drains_beside_a_dead_one_while_the_store_is_down(make_drill):
+    site = make_drill(5, named=False).site
+    with drain_beside_a_loss(site) as (_, leaver):
+        leaver.process.wait(THREE_LEASES_S)
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="its id may be given again")
+def test_a_member_with_a_given_id_drains_beside_a_dead_one_while_the_store_is_down(make_drill):
     site = make_drill(5).site
     with drain_beside_a_loss(site) as (_, leaver):
         leaver.process.wait(THREE_LEASES_S)

@@ -69,6 +69,9 @@
 #ifndef DRAINS
 #define DRAINS 0
 #endif
+#ifndef DRAWN /* A bit for each helper whose folder drew its id, so that no other folder gets that. */
+#define DRAWN 0
+#endif
 #ifndef DISCARDS
 #define DISCARDS 0
 #endif

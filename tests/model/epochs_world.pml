@@ -51,8 +51,8 @@ inline retire(e, set) {
 #define awaits_outcome(e) (holds(e, h) && !has_lost(e) && next[e] == 0 && (has(decided, e) || keeps(DRAINER_AWAITS_OUTCOME)))
 #define is_stored(e) (next[e] != 0 && stored > number[e])
 
-/* A drainer goes once each of its copies has an outcome. The store has the links, or else its fellows and a quorum
- * of successors have synced them. Its folder may then be deleted. */
+/* A drainer goes once each of its copies has an outcome. The store has the links, or else a quorum of successors
+ * have synced them, and its fellows too unless its id is drawn. Its folder may then be deleted. */
 inline leave(h) {
   d_step {
     may = 1;
@@ -65,7 +65,10 @@ inline leave(h) {
     for (e : 0 .. EPOCHS - 1) {
       if
       :: may && has(names[e], h) && next[e] != 0 ->
-         if :: !is_stored(e) && keeps(DRAINER_TELLS_FELLOWS) -> retire(e, EVERYONE & ~left) :: else -> retire(e, only(h)) fi;
+         if
+         :: !is_stored(e) && !has(DRAWN, h) && keeps(DRAINER_TELLS_FELLOWS) -> retire(e, EVERYONE & ~left)
+         :: else -> retire(e, only(h))
+         fi;
          for (i : 0 .. HELPERS - 1) {
            if
            :: !is_stored(e) && keeps(DRAINER_TELLS_SUCCESSORS) && holds(next[e], i) && carriers < majority(next[e]) ->
@@ -135,7 +138,8 @@ proctype world() {
   :: atomic { /* A helper that has drained starts again, with or without its folder. */
        left != 0 && restarts < RESTARTS -> restarts++; pick(h, left); left = without(left, h);
        for (e : 0 .. EPOCHS - 1) { may = may || copy(e, h).standing == RETIRED && !is_stored(e) && size(names[e]) <= 2 * borne(e) }
-       if /* Beside a vacancy, a tombstone that is deleted too early counts as a bad disk. */
+       may = may || has(DRAWN, h);
+       if /* Only a bad disk brings a drawn id back empty. Beside a vacancy, a tombstone deleted too early counts as one. */
        :: may = 0; restart(h, same_disk, 0)
        :: !may || bad_disks < BAD_DISKS -> bad_disks = bad_disks + may; may = 0; restart(h, wiped_disk, 0)
        fi

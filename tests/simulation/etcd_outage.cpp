@@ -37,6 +37,41 @@ Task<> lose_etcd_too(Scene& scene) {
   for (Host* host : hosts) scene.cluster.start(*host);
 }
 
+// The dead member comes back with an epoch whose end it has missed, and one that knew has gone for good.
+Task<> drain_beside_a_dead_member(Scene& scene, RunId run) {
+  Ending ending(scene);
+  scene.scheduler.trace("FAULT the store: down");
+  const Undo no_store = scene.world.files.down.impose();
+  const std::vector<Identity> members = scene.history.runs.at(run).entry.ledger.members;
+  const size_t first = scene.random.from_to(0, members.size() - 1);
+  Host& dead = *scene.cluster.find(members[first].id);
+  scene.cluster.kill(dead, scene.random.chance(0.5));
+  co_await sleep(scene.loop, scene.random.around(100us, 1s));
+  scene.cluster.drain(*scene.cluster.find(members[(first + 1) % members.size()].id));
+  co_await ending.drains_finish();
+  co_await ending.every_send_ends(20s);
+  if (scene.random.chance(0.7)) co_await lose_etcd_too(scene);
+  scene.cluster.start(dead);
+}
+
+Task<> drain_without_services(Scene& scene, RunId run) {
+  Ending ending(scene);
+  scene.scheduler.trace("FAULT etcd and the store: down");
+  const Undo no_etcd = scene.world.etcd.down.impose();
+  const Undo no_store = scene.world.files.down.impose();
+  const Epoch& epoch = scene.history.runs.at(run).entry.ledger;
+  for (uint64_t moves = scene.random.from_to(1, 3); moves > 0; --moves) {
+    co_await sleep(scene.loop, scene.random.around(1ms, 1s));
+    Host& leaver = *scene.cluster.find(scene.random.pick(epoch.members).id);
+    scene.cluster.drain(leaver);
+    co_await sleep(scene.loop, 2s);
+    scene.scheduler.require(!epoch.parked() && !epoch.position_of(leaver.site.name),
+                            "ledger_moves_without_services", "{} is still a member", leaver.site.name);
+  }
+  co_await ending.every_send_ends(20s);
+  if (scene.random.chance(0.7)) co_await lose_etcd_too(scene);
+}
+
 }  // namespace
 
 Task<> play_etcd_outage(Scene& scene) {
@@ -72,22 +107,12 @@ Task<> play_etcd_outage(Scene& scene) {
 Task<> play_blackout(Scene& scene) {
   const RunId run{"steady", "0"};
   Ending ending(scene);
+  const bool ids_are_drawn = scene.cluster.limits().ledger.id_is_drawn = scene.random.chance(0.5);
   co_await start_steady_run(scene, run);
-  {
-    scene.scheduler.trace("FAULT etcd and the store: down");
-    const Undo no_etcd = scene.world.etcd.down.impose();
-    const Undo no_store = scene.world.files.down.impose();
-    const Epoch& epoch = scene.history.runs.at(run).entry.ledger;
-    for (uint64_t moves = scene.random.from_to(1, 3); moves > 0; --moves) {
-      co_await sleep(scene.loop, scene.random.around(1ms, 1s));
-      Host& leaver = *scene.cluster.find(scene.random.pick(epoch.members).id);
-      scene.cluster.drain(leaver);
-      co_await sleep(scene.loop, 2s);
-      scene.scheduler.require(!epoch.parked() && !epoch.position_of(leaver.site.name),
-                              "ledger_moves_without_services", "{} is still a member", leaver.site.name);
-    }
-    co_await ending.every_send_ends(20s);
-    if (scene.random.chance(0.7)) co_await lose_etcd_too(scene);
+  if (ids_are_drawn && scene.random.chance(0.5)) {
+    co_await drain_beside_a_dead_member(scene, run);
+  } else {
+    co_await drain_without_services(scene, run);
   }
   co_await ending.complete_steps_are_published(60s);
   co_await ending.drains_finish();

@@ -12,7 +12,6 @@
 #include "helper/core/service_check.hpp"
 #include "helper/core/user_reports.hpp"
 #include "helper/core/writers_desk.hpp"
-#include "helper/ledger/tombstones.hpp"
 #include "helper/relay/feed.hpp"
 #include "helper/stage/intake.hpp"
 
@@ -124,12 +123,7 @@ class Helper::Parts {
     if (assembler_.is_writing()) return "it is writing a manifest";
     if (membership_.displaced()) return nullptr;
     if (!membership_.in_effect()) return "etcd does not answer";
-    const auto is_stuck = [this](const auto& copy) { return awaits_silent_fellow(node_, *copy); };
-    if (std::ranges::any_of(members_.all(), is_stuck)) {
-      return "neither the store nor a silent helper has heard that a ledger has moved; bring either back, or "
-             "declare the helper lost with `tidepool forget`";
-    }
-    if (!keeper_.is_free()) return "it has ledgers to hand over";
+    if (const char* obstacle = keeper_.drain_obstacle()) return obstacle;
     if (!elders_.is_free()) return "it has news to hand on";
     return nullptr;
   }

@@ -79,12 +79,17 @@ void Keeper::close(const RunId& run) {
   review_soon(run);
 }
 
-bool Keeper::is_free() const {
-  const auto may_stay_behind = [this](const auto& copy) { return may_leave_behind(node_, *copy); };
-  return std::ranges::all_of(members_.all(), may_stay_behind) &&
-         std::ranges::none_of(node_.directory.runs(), [this](const auto& item) {
-           return item.second->ledger.position_of(node_.self.id) || duty(item.first, Chore::kPost);
-         });
+const char* Keeper::drain_obstacle() const {
+  Copies needed = members_.all();
+  std::erase_if(needed, [this](auto& copy) { return may_leave_behind(node_, *copy, options_.id_is_drawn); });
+  if (std::ranges::any_of(needed, [this](const auto& copy) { return awaits_silent_fellow(node_, *copy); })) {
+    return "neither the store nor a silent helper has heard that a ledger has moved; bring either back, or "
+           "declare the helper lost with `tidepool forget`";
+  }
+  const bool has_a_part = std::ranges::any_of(node_.directory.runs(), [this](const auto& item) {
+    return item.second->ledger.position_of(node_.self.id) || duty(item.first, Chore::kPost);
+  });
+  return has_a_part || !needed.empty() ? "it has ledgers to hand over" : nullptr;
 }
 
 void Keeper::review_soon(const RunId& run) {

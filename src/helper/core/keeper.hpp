@@ -21,8 +21,8 @@ class Keeper {
   void keep(const RunId& run) { idle_.keep(run); }
   // Call it when node.draining has been set.
   void drain() { review_all_soon(); }
-  // True if no ledger depends on this helper.
-  [[nodiscard]] bool is_free() const;
+  // How ledgers still depend on this helper, or null.
+  [[nodiscard]] const char* drain_obstacle() const;
 
  private:
   struct Wishes {

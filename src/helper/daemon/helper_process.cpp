@@ -49,13 +49,23 @@ void tune_process() {
   mallopt(M_ARENA_MAX, 1);
 }
 
+constexpr size_t kDrawnDigits = 10;
+
+HelperId draw_id() { return host_name() + "-" + key_to_hex(random_key()).substr(0, kDrawnDigits); }
+
+// A folder may also remember an id that an earlier start was given.
+bool has_drawn_form(const HelperId& id) {
+  const size_t dash = id.find_last_not_of("0123456789abcdef");
+  return dash != std::string::npos && id[dash] == '-' && id.size() == dash + 1 + kDrawnDigits;
+}
+
 // Makes the folder this process's own, and fills in all of the configuration but the address.
 Result<> take_identity(HelperConfig& config) {
   config.dir = fs::weakly_canonical(fs::absolute(config.dir));
   config.pid = getpid();
   if (config.domain.empty()) config.domain = host_name();
-  const HelperId fresh = host_name() + "-" + key_to_hex(random_key()).substr(0, 10);
-  return local::claim_helper_folder(config.dir, config.id, fresh).map([&](const HelperId& id) {
+  return local::claim_helper_folder(config.dir, config.id, draw_id()).map([&](const HelperId& id) {
+    config.ledger.id_is_drawn = config.id.empty() && has_drawn_form(id);
     config.id = id;
   });
 }

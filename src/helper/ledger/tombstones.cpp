@@ -24,9 +24,9 @@ bool may_release(const Node& node, const Member& tombstone) {
   return tombstone.life().is_over() && tombstone.recorded && untold_fellows(node, tombstone).empty();
 }
 
-bool may_leave_behind(const Node& node, const Member& tombstone) {
-  return tombstone.life().is_over() &&
-         (tombstone.recorded || (tombstone.carried && untold_fellows(node, tombstone).empty()));
+bool may_leave_behind(const Node& node, const Member& tombstone, bool id_is_drawn) {
+  const bool is_passed_on = tombstone.carried && (id_is_drawn || untold_fellows(node, tombstone).empty());
+  return tombstone.life().is_over() && (tombstone.recorded || is_passed_on);
 }
 
 bool awaits_silent_fellow(const Node& node, const Member& tombstone) {

@@ -80,14 +80,17 @@ class EtcdMember(Process):
 
 
 class Helper(Process):
-    def __init__(self, folder, network, host, options):
+    def __init__(self, folder, network, host, options, named=True):
+        """Unless it is `named` it draws an id, which is known here once it has served."""
         self.host = host
+        self._named = named
         self.id = f"h{host}"
         self.dir = folder / self.id
         self.shim = Shim(folder / f"{self.id}.rule")
         self._clock = folder / f"{self.id}.clock"
         super().__init__([
-            *network.on(host), TIDEPOOL, "helper", folder, "--dir", self.dir, "--id", self.id,
+            *network.on(host), TIDEPOOL, "helper", folder, "--dir", self.dir,
+            *(["--id", self.id] if named else []),
             "--listen", f"{network.address(host)}:{HELPER_PORT}", *options,
         ], folder / f"{self.id}.log", self.shim.variables)
 
@@ -99,6 +102,8 @@ class Helper(Process):
         wait_until(lambda: self._times_served() >= self._starts or not self.running(), 60,
                    f"{self.id} to serve")
         assert self.running(), f"{self.id} did not start: {self.log.read_bytes()[-500:]!r}"
+        if not self._named:
+            self.id = (self.dir / "id").read_text()
 
     def restart(self):
         self.kill()

@@ -17,14 +17,15 @@ class Site(LocalPool):
         super().__init__(folder)
         self.network = network
         self.etcd = []
-        self.members = {}  # Every helper so far, by id.
+        self.members = {}  # Every helper so far, by the name of its folder.
 
-    def boot(self, helpers, etcd_members=1, helpers_per_domain=1, options=(), store=None):
-        """`store` is a bucket's location, in place of a folder."""
+    def boot(self, helpers, etcd_members=1, helpers_per_domain=1, options=(), store=None, named=True):
+        """`store` is a bucket's location, in place of a folder. Helpers that are `named` get an --id."""
         self.store = store or self.store
         self.dir.mkdir()
         self._helpers_per_domain = helpers_per_domain
         self._options = options
+        self._named = named
         self.etcd = [EtcdMember(self.dir, self.network, number, etcd_members)
                      for number in range(etcd_members)]
         for member in self.etcd:
@@ -45,7 +46,7 @@ class Site(LocalPool):
         """Returns the new helpers."""
         hosts = range(len(self.members) + 1, len(self.members) + 1 + count)
         added = [Helper(self.dir, self.network, host,
-                        ["--domain", f"d{(host - 1) // self._helpers_per_domain}", *self._options])
+                        ["--domain", f"d{(host - 1) // self._helpers_per_domain}", *self._options], self._named)
                  for host in hosts]
         self.members.update({helper.id: helper for helper in added})
         for helper in added:
@@ -81,7 +82,8 @@ class Site(LocalPool):
         """The first is the assembler."""
         def ask():
             return {run["name"]: run["ledger"] for run in self.status("--brief")["simulations"]}.get(name)
-        return [self.members[member] for member in wait_until(ask, what="the ledger to have members")]
+        by_id = {helper.id: helper for helper in self.members.values()}
+        return [by_id[member] for member in wait_until(ask, what="the ledger to have members")]
 
     def in_role(self, role, name):
         """A helper that is this to the simulation. Under the usual load all of them hold data."""
