@@ -96,7 +96,7 @@ TEST_F(MembersTest, ALedgerFromTheDiskIsNotIdleAtOnce) {
   const Instant restarted = process.now();
   finish_recovery(install(1).ledger);
   ASSERT_TRUE(members.recovered());
-  EXPECT_GE(members.find(run, epoch(1).id)->asked_to_vote, restarted);
+  EXPECT_GE(members.find(run, epoch(1).id)->notes().wanted, restarted);
 }
 
 TEST_F(MembersTest, TakesNoPartInAHandoverOfAnotherEtcd) {

@@ -113,7 +113,7 @@ std::optional<Duty> Duties::to_park(const RunEntry& run) const {
                                          : std::nullopt;
   const Acceptor& votes = member->acceptor();
   // Its publisher goes on, until there is no more that it can do.
-  if (!votes.sealed() && !member->problem.rests &&
+  if (!votes.sealed() && !member->notes().problem.rests &&
       has_step_to_publish(run.declaration, votes.published(), votes.votes_in(votes.published()),
                           votes.has_votes(), stops))
     return std::nullopt;
@@ -125,7 +125,7 @@ std::optional<Duty> Duties::to_park(const RunEntry& run) const {
 
 std::optional<Duty> Duties::to_record(const RunId& id) const {
   for (const std::shared_ptr<Member>& copy : members_.of_run(id)) {
-    if (copy->decided() == nullptr || copy->recorded) continue;
+    if (copy->decided() == nullptr || copy->notes().recorded) continue;
     const int64_t places = copy->epoch().position_of(node_.self.id).value_or(0);
     return Duty{node_.draining || copy->decided()->parked() ? 0s : places * 2 * kStagger};
   }
@@ -140,7 +140,7 @@ std::optional<Duty> Duties::to_tell(const RunId& id) const {
     if (!copy->life().is_over()) continue;
     if (std::ranges::any_of(untold_fellows(node_, *copy), is_up)) return Duty{kStagger};
     // A drainer gives the store a moment first.
-    if (node_.draining && !copy->recorded && !copy->carried) return Duty{kLongStagger};
+    if (node_.draining && !copy->notes().recorded && !copy->notes().carried) return Duty{kLongStagger};
   }
   return std::nullopt;
 }

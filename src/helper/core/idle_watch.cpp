@@ -26,7 +26,7 @@ IdleWatch::IdleWatch(Node& node, Members& members, Duration idle_time)
   });
   node_.rpc.serve<IsWanted>(Access::kPoolKey, [this](const IsWanted& question, const Caller& caller) {
     const auto member = current_member(question.run);
-    caller.reply(member && (is_wanted(*member) || member->assembling));
+    caller.reply(member && (is_wanted(*member) || member->notes().assembling));
   });
 }
 
@@ -49,7 +49,7 @@ void IdleWatch::keep(const RunId& run) {
 }
 
 bool IdleWatch::is_wanted(const Member& member) const {
-  return node_.loop.now() < member.asked_to_vote + idle_time_ * 3 / 4;
+  return node_.loop.now() < member.notes().wanted + idle_time_ * 3 / 4;
 }
 
 Task<Result<>> IdleWatch::confirm_idle(RunRef run) {

@@ -172,7 +172,7 @@ Instant Keeper::earliest_start(const RunId& id, Chore chore, const Duty& duty) c
   Instant since = Instant::min();
   for (const std::shared_ptr<Member>& copy : members_.of_run(id)) {
     if (chore > Chore::kPark || copy->life().is_over()) continue;
-    since = std::max(since, duty.when_idle ? copy->asked_to_vote : copy->copied);
+    since = std::max(since, duty.when_idle ? copy->notes().wanted : copy->notes().copied);
   }
   return since + duty.delay;
 }
@@ -182,7 +182,7 @@ void Keeper::queue(std::optional<WorkQueue::Ticket>& ticket, const RunId& id, Ch
   const RunRef run = node_.directory.run(id);
   if (chore == Chore::kMove && !run->ledger.parked()) {
     ticket.emplace(moves_, called, [this, aim = duty.aim, member = members_.find(id, run->ledger.id)] {
-      return aim == Aim::kClose || (member && node_.loop.now() < member->asked_to_vote + kSendingTime);
+      return aim == Aim::kClose || (member && node_.loop.now() < member->notes().wanted + kSendingTime);
     });
   } else if (chore == Chore::kMove && duty.aim != Aim::kClose) {
     ticket.emplace(resumes_, called, true);

@@ -24,9 +24,9 @@ RunProgress read_member(const Declaration& declaration, const Member& member, co
     return votes > 0 && votes == declaration.blocks_in(step);
   };
   RunProgress progress{.published = ledger.published(),
-                       .problem = member.problem.message,
-                       .problem_is_permanent = member.problem.permanent,
-                       .remark = member.roster.roster().remark(),
+                       .problem = member.notes().problem.message,
+                       .problem_is_permanent = member.notes().problem.permanent,
+                       .remark = member.roster().remark(),
                        .has_open_steps = ledger.has_votes(),
                        .last = member.last(),
                        .end = ledger.end()};
@@ -100,13 +100,14 @@ void RollCall::answer(const Survey& survey, const Caller& caller) {
   // A sealed member may have a successor that has saved more.
   if (!run || !member || member->acceptor().sealed() || survey.from > kMaxSteps)
     return caller.refuse({Code::kUnavailable, kHandedOver});
-  member->roster.note(survey.visits, [run, member, survey, caller](const Result<>& synced) {
-    if (!synced) return caller.refuse(synced.error());
-    if (member->acceptor().sealed()) return caller.refuse({Code::kUnavailable, kHandedOver});
-    RunProgress progress = read_member(run->declaration, *member, survey);
-    progress.roll = member->roster.roster().roll(survey.visits);
-    caller.reply(progress);
-  });
+  member->handle(member_event::Visited{&survey.visits},
+                 [run, member, survey, caller](const Result<>& synced) {
+                   if (!synced) return caller.refuse(synced.error());
+                   if (member->acceptor().sealed()) return caller.refuse({Code::kUnavailable, kHandedOver});
+                   RunProgress progress = read_member(run->declaration, *member, survey);
+                   progress.roll = member->roster().roll(survey.visits);
+                   caller.reply(progress);
+                 });
 }
 
 Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {

@@ -56,11 +56,12 @@ void EndDesk::answer(const EndRun& request, const Caller& caller) {
   if (!member || member->acceptor().sealed())
     return caller.refuse({Code::kUnavailable, "the run's ledger is being handed over"});
   if (request.last && request.is_chosen) {
-    return member->end_with(*request.last, [this, member, caller](const Result<>& synced) {
+    member->handle(member_event::Ended{*request.last}, [this, member, caller](const Result<>& synced) {
       if (!synced) return caller.refuse({Code::kUnavailable, synced.error().message});
       on_end_(member->run());
       caller.reply(member->end_state());
     });
+    return;
   }
   if (request.last && member->propose_end(*request.last)) scope_.spawn(see_through(member, *request.last));
   caller.reply(member->end_state());
@@ -76,9 +77,11 @@ Task<> EndDesk::see_through(std::shared_ptr<Member> member, StepIndex proposed) 
     if (!run || run->ledger.id != member->config()) continue;
     const Result<EndState> agreed = co_await agree_on_end(node_, run, proposed);
     if (!is_open() || (!agreed && agreed.error().code != Code::kConflict)) continue;
-    if (const std::optional<StepIndex> last = agreed.value_or(EndState()).last)
-      co_return member->end_with(*last,
-                                 [this, member](const Result<>& /*synced*/) { on_end_(member->run()); });
+    if (const std::optional<StepIndex> last = agreed.value_or(EndState()).last) {
+      member->handle(member_event::Ended{*last},
+                     [this, member](const Result<>& /*synced*/) { on_end_(member->run()); });
+      co_return;
+    }
     node_.count("proposed_end_lost");
     members_.handle(member, copy_event::Stopped{});
   }

@@ -140,7 +140,7 @@ Task<Result<>> let_go(Node& node, Members& members, RunId run) {
                       .published = state.published,
                       .votes = std::move(state.votes),
                       .last = state.last};
-      copy.visits = member->roster.roster().visits();
+      copy.visits = member->roster().visits();
       const Result<> left = co_await node.in_store(Lane::kControl, bequeath, node.self.id, std::move(copy));
       if (!left) co_return left;
     } else if (member->acceptor().has_votes()) {

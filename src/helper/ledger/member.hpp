@@ -1,39 +1,50 @@
 // A helper's copy of a ledger in one epoch: an Acceptor and a CopyLife, kept on its disk.
 #pragma once
 
-#include "common/env/journal.hpp"
 #include "helper/ledger/acceptor.hpp"
+#include "helper/ledger/member_events.hpp"
 #include "helper/ledger/roster_log.hpp"
 
 namespace tp {
 
+// What events have told a member that is not on its disk.
+struct MemberNotes {
+  Instant wanted;
+  Instant copied;
+  bool suspect = false;  // The disk has failed a read since this copy was written.
+  bool assembling = false;
+  StepProblem problem;
+
+  // Who else has what Member::decided() gives.
+  bool recorded = false;    // The store.
+  bool carried = false;     // A quorum of a later epoch's members.
+  std::set<HelperId> told;  // These of its fellows.
+};
+
 class Member : public std::enable_shared_from_this<Member> {
  public:
   using Done = std::function<void(Result<>)>;
+  using Discard = std::function<void(Acceptor)>;  // Frees registers that have been dropped.
+  struct Listener {
+    std::function<void(StepIndex)> on_change;  // Each synced vote and each advance, by the step concerned.
+    std::function<void(const Handoff&)> on_handoff;
+  };
 
   // Takes its name and limits from `part`, but none of the votes.
-  Member(Journal& journal, const LedgerPart& part, Standing standing);
+  Member(Journal& journal, const LedgerPart& part, Standing standing, Discard discard);
 
-  // Takes in an entry that is in the journal.
-  void load(const LedgerPart& part, Journal::EntryId entry);
-  // Every change of its life goes through here. `done` runs once the change is synced, if it must be, and
-  // otherwise at once. kConflict if the event is refused.
-  CopyEffect handle(const CopyEvent& event, Done done = nullptr);
+  // The one entry for events. `done` runs once the change is synced, if it must be, and otherwise at once;
+  // with kConflict if the event is refused. Gives the effect on the copy's life.
+  CopyEffect handle(const MemberEvent& event, Done done = nullptr);
 
-  // From now on it counts as restarted, and the promises that it has given are void.
-  void distrust();
-
+  // The requests to its registers. `done` runs at once on a refusal, and otherwise once the votes are synced
+  // or the disk has failed.
   VoteReply prepare(const Prepare& request);
-  // `done` runs at once on a refusal, and otherwise once the votes are synced or the disk has failed.
   void accept(const Accept& request, std::function<void(Result<VoteReply>)> done);
-  // Call it only when the manifests of the first `published` steps are durable.
-  void advance(StepIndex published);
-  void watch() { acceptor_.watch(); }
   bool propose_end(StepIndex last) { return acceptor_.propose_end(last); }
-  // Call it only when a quorum has taken that proposal. `done` runs once the end is synced.
-  void end_with(StepIndex last, Done done);
-  // If its last write failed, writes its state again, which frees the entries that that has outdated.
-  void retry_write();
+
+  // For its publisher. It has one at a time.
+  void listen(Listener listener) { listener_ = std::move(listener); }
 
   [[nodiscard]] LedgerState state(uint64_t most_steps) const;
   [[nodiscard]] LedgerState state(const SomeBlocks& only) const;
@@ -57,27 +68,18 @@ class Member : public std::enable_shared_from_this<Member> {
   [[nodiscard]] std::optional<Journal::EntryId> any_entry() const {
     return entries_.empty() ? state_entry_ : std::optional(entries_.begin()->second);
   }
-
-  Instant asked_to_vote;  // When a proposer last called, or a sender showed life.
-  Instant copied;         // When a driver last got on with a large handover.
-  bool suspect = false;   // The disk has failed a read since this copy was written.
-
-  // Who else has what decided() gives.
-  bool recorded = false;    // The store.
-  bool carried = false;     // A quorum of a later epoch's members.
-  std::set<HelperId> told;  // These of its fellows.
-
-  RosterLog roster;
-  // Registers that have been dropped, for the caller of handle() to free, or for `on_change`.
-  std::optional<Acceptor> spent;
-
-  // The publisher's part. It hears of each synced vote, and of each advance, by the step concerned.
-  std::function<void(StepIndex)> on_change;
-  std::function<void(const Handoff&)> on_handoff;
-  bool assembling = false;
-  StepProblem problem;
+  [[nodiscard]] const Roster& roster() const { return roster_log_.roster(); }
+  [[nodiscard]] const MemberNotes& notes() const { return notes_; }
 
  private:
+  // These take `done` if it is to wait for a write.
+  CopyEffect live(const CopyEvent& event, Done& done);
+  void end_with(StepIndex last, Done& done);
+
+  void load(const LedgerPart& part, Journal::EntryId entry);
+  void distrust();
+  void retry_write();
+  void advance(const member_event::Advanced& news);
   [[nodiscard]] VoteReply with_end(VoteReply reply) const;
   void write(std::vector<Vote> votes, Done done);
   void write_visits(std::vector<Visit> visits, RosterLog::Written done);
@@ -85,9 +87,13 @@ class Member : public std::enable_shared_from_this<Member> {
   void release_entries();
 
   Journal& journal_;
+  Discard discard_;
+  Listener listener_;
   LedgerPart name_;  // Every entry repeats it, and so the copy's life and the run's last step too.
   Standing standing_;
   Acceptor acceptor_;
+  RosterLog roster_log_;
+  MemberNotes notes_;
   bool ailing_ = false;
   // An entry with votes is needed until a later one is synced whose `published` is at least its key. So a
   // member never forgets a vote without remembering that its step is published.

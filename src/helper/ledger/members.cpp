@@ -7,10 +7,14 @@
 #include "helper/node/read_entry.hpp"
 
 namespace tp {
+namespace {
 
+// To free a large ledger or a wide step at once would hold up every vote.
 Task<> free_by_degrees(Loop& loop, Acceptor spent) {
   while (spent.shed(Acceptor::kRegistersAtOnce)) co_await sleep(loop, 1ms);
 }
+
+}  // namespace
 
 Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) {
   node_.rpc.serve<Recall>(Access::kPoolKey, [this](const Recall& request, const Caller& caller) {
@@ -38,7 +42,7 @@ Task<> Members::retry_writes() {
   constexpr Duration kPeriod = 5s;
   for (;;) {
     co_await sleep(node_.loop, kPeriod);
-    for (const auto& [name, member] : members_) member->retry_write();
+    for (const auto& [name, member] : members_) member->handle(member_event::RetryDue{});
   }
 }
 
@@ -52,7 +56,7 @@ std::optional<Journal::EntryId> Members::any_entry() const {
 
 void Members::suspect_all() {
   for (const std::shared_ptr<Member>& member : all()) {
-    member->suspect = true;
+    member->handle(member_event::ReadFailed{});
     notify(member->run());
   }
 }
@@ -76,7 +80,10 @@ Task<> Members::recover_entry(Journal::EntryId entry) {
   const Result<Buffer> bytes = co_await read_entry(node_.loop, journal_, entry);
   const Result<LedgerPart> part = bytes.and_then(
       [](const Buffer& read) { return unwrap<LedgerPart>(FileKind::kLedgerCopy, read.span()); });
-  if (part && !part->run.name.empty()) co_return add(*part, Standing::kRestarted)->load(*part, entry);
+  if (part && !part->run.name.empty()) {
+    add(*part, Standing::kRestarted)->handle(member_event::Loaded{&*part, entry});
+    co_return;
+  }
   journal_.release(entry);
   if (part) co_return;  // A probe.
   // A restarted copy is never trusted to be whole.
@@ -86,9 +93,12 @@ Task<> Members::recover_entry(Journal::EntryId entry) {
 
 const std::shared_ptr<Member>& Members::add(const LedgerPart& part, Standing standing) {
   std::shared_ptr<Member>& member = members_[{part.run, part.epoch.id}];
-  if (!member) member = std::make_shared<Member>(journal_, part, standing);
+  const auto discard = [this](Acceptor spent) {
+    scope_.spawn(free_by_degrees(node_.loop, std::move(spent)));
+  };
+  if (!member) member = std::make_shared<Member>(journal_, part, standing, discard);
   // Also after a restart: a living sender must get the time to show that it wants the ledger.
-  member->asked_to_vote = node_.loop.now();
+  member->handle(member_event::Wanted{node_.loop.now()});
   return member;
 }
 
@@ -133,7 +143,12 @@ Copies Members::of_run(const RunId& run) const {
 
 std::optional<Epoch> Members::newest(const RunId& run) const {
   const RunRef entry = node_.directory.run(run);
-  const Epoch* newest = entry ? &entry->ledger : nullptr;
+  std::optional<Epoch> own = newest_on_disk(run);
+  return entry && (!own || own->number <= entry->ledger.number) ? entry->ledger : own;
+}
+
+std::optional<Epoch> Members::newest_on_disk(const RunId& run) const {
+  const Epoch* newest = nullptr;
   for (const std::shared_ptr<Member>& member : of_run(run)) {
     const Epoch* known = member->decided();
     if (known != nullptr && (newest == nullptr || newest->number < known->number)) newest = known;
@@ -143,8 +158,6 @@ std::optional<Epoch> Members::newest(const RunId& run) const {
 
 void Members::handle(const std::shared_ptr<Member>& member, const CopyEvent& event, Member::Done done) {
   const CopyEffect effect = member->handle(event, std::move(done));
-  if (auto spent = std::exchange(member->spent, {}))
-    scope_.spawn(free_by_degrees(node_.loop, std::move(*spent)));
   if (member->life().stage == CopyStage::kGone && copy_of(member->run(), member->config()) == member) {
     constexpr size_t kMostDropped = 16'384;
     members_.erase({member->run(), member->config()});
@@ -175,13 +188,13 @@ void Members::follow_own_entry() {
   const bool is_listed = own != nullptr && own->state != HelperState::kLost;
   if (!std::exchange(is_listed_, is_listed) || is_listed) return;
   for (const std::shared_ptr<Member>& member : all()) {
-    member->distrust();
+    member->handle(member_event::Unlisted{});
     notify(member->run());
   }
 }
 
 void Members::want(Member& member) const {
-  member.asked_to_vote = node_.loop.now();
+  member.handle(member_event::Wanted{node_.loop.now()});
   if (member.acceptor().sealed()) notify(member.run());
 }
 

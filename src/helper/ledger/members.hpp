@@ -9,9 +9,6 @@ namespace tp {
 
 using Copies = std::vector<std::shared_ptr<Member>>;
 
-// To free a large ledger or a wide step at once would hold up every vote.
-Task<> free_by_degrees(Loop& loop, Acceptor spent);
-
 class Members {
  public:
   Members(Node& node, Journal& journal);
@@ -27,11 +24,14 @@ class Members {
   [[nodiscard]] bool disk_failing() const { return disk_watch_.fails(); }
   // Then its votes may be in memory alone. A later copy is trusted, or two such helpers would pass a ledger
   // to and fro.
-  [[nodiscard]] bool may_have_lost(const Member& member) const { return member.suspect && disk_failing(); }
+  [[nodiscard]] bool may_have_lost(const Member& member) const {
+    return member.notes().suspect && disk_failing();
+  }
   // These two give tombstones too, and nothing that has yet to be read back in full.
   [[nodiscard]] Copies all() const;
   [[nodiscard]] Copies of_run(const RunId& run) const;
-  // The latest epoch that this helper knows to be decided, from its directory or its disk.
+  // The latest epoch that this helper knows to be decided, from its disk, or from its directory too.
+  [[nodiscard]] std::optional<Epoch> newest_on_disk(const RunId& run) const;
   [[nodiscard]] std::optional<Epoch> newest(const RunId& run) const;
 
   // The one way in which a copy's life changes. As in Member::handle().

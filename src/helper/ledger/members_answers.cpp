@@ -47,8 +47,7 @@ void Members::on_published(const Published& notice, const Caller& /*caller*/) {
   const auto member = addressed(notice.to);
   if (!member) return;
   node_.published.note({member->run(), notice.published - 1}, notice.blocks);
-  if (notice.handoff && member->on_handoff) member->on_handoff(*notice.handoff);
-  member->advance(notice.published);
+  member->handle(member_event::Advanced{notice.published, notice.handoff});
 }
 
 void Members::on_read(const ReadLedger& request, const Caller& caller) {
@@ -61,7 +60,7 @@ void Members::on_read(const ReadLedger& request, const Caller& caller) {
   LedgerState state;
   if (member) state = request.only ? member->state(*request.only) : member->state(request.most_steps);
   if (request.to_copy) {
-    member->watch();
+    member->handle(member_event::Watched{});
     state.votes = member->acceptor().votes(*request.to_copy);
     note_copying(member->run(), state.votes.size());
   }
@@ -88,7 +87,7 @@ void Members::on_seal(const Seal& request, const Caller& caller) {
   VotePage page = request.page;
   page.only_changes &= member->standing() == Standing::kIntact;
   state.votes = member->acceptor().votes(page);
-  if (request.page.step == 0 && request.page.slot == 0) state.visits = member->roster.roster().visits();
+  if (request.page.step == 0 && request.page.slot == 0) state.visits = member->roster().visits();
   note_copying(member->run(), state.votes.size());
   caller.reply(state);
 }
@@ -131,8 +130,8 @@ void Members::on_install(const Install& request, const Caller& caller) {
     }
     const LedgerPart& part = request.ledger;
     const std::shared_ptr<Member> member = add(part, Standing::kIntact);
-    member->load(part, *entry);
-    member->roster.note(request.visits, [](const Result<>& /*synced*/) {});
+    member->handle(member_event::Loaded{&part, *entry});
+    member->handle(member_event::Visited{&request.visits});
     note_copying(part.run, part.votes.size());
     caller.reply(NoReply{});
     if (request.run) node_.directory.learn(*request.run);
@@ -172,7 +171,8 @@ void Members::on_decided(const Decided& notice, const Caller& caller) {
 void Members::note_copying(const RunId& run, size_t votes) {
   constexpr size_t kLargePage = 1024;
   if (votes < kLargePage) return;
-  for (const std::shared_ptr<Member>& member : of_run(run)) member->copied = node_.loop.now();
+  for (const std::shared_ptr<Member>& member : of_run(run))
+    member->handle(member_event::Copied{node_.loop.now()});
 }
 
 }  // namespace tp

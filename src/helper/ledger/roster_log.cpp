@@ -15,6 +15,7 @@ const RosterLog::Layer& RosterLog::add_layer(const std::vector<Visit>& visits) {
 }
 
 void RosterLog::note(const std::vector<Visit>& visits, std::function<void(Result<>)> done) {
+  if (!done) done = [](const Result<>& /*synced*/) {};
   std::vector<Visit> news;
   for (const Visit& visit : visits) {
     if (roster_.note(visit)) news.push_back(visit);

@@ -14,40 +14,37 @@ std::vector<const HelperEntry*> untold_fellows(const Node& node, const Member& t
   for (const Identity& fellow : tombstone.epoch().members) {
     const HelperEntry* now = node.directory.helper(fellow.id);
     if (now != nullptr && now->state != HelperState::kLost && fellow.id != node.self.id &&
-        !tombstone.told.contains(fellow.id))
+        !tombstone.notes().told.contains(fellow.id))
       untold.push_back(now);
   }
   return untold;
 }
 
 bool may_release(const Node& node, const Member& tombstone) {
-  return tombstone.life().is_over() && tombstone.recorded && untold_fellows(node, tombstone).empty();
+  return tombstone.life().is_over() && tombstone.notes().recorded && untold_fellows(node, tombstone).empty();
 }
 
 bool may_leave_behind(const Node& node, const Member& tombstone, bool id_is_drawn) {
-  const bool is_passed_on = tombstone.carried && (id_is_drawn || untold_fellows(node, tombstone).empty());
-  return tombstone.life().is_over() && (tombstone.recorded || is_passed_on);
+  const bool is_passed_on =
+      tombstone.notes().carried && (id_is_drawn || untold_fellows(node, tombstone).empty());
+  return tombstone.life().is_over() && (tombstone.notes().recorded || is_passed_on);
 }
 
 bool awaits_silent_fellow(const Node& node, const Member& tombstone) {
   const auto is_silent = [&](const HelperEntry* fellow) {
     return node.directory.state_of(*fellow) == HelperState::kSilent;
   };
-  return tombstone.life().is_over() && !tombstone.recorded && tombstone.carried &&
+  return tombstone.life().is_over() && !tombstone.notes().recorded && tombstone.notes().carried &&
          std::ranges::any_of(untold_fellows(node, tombstone), is_silent);
 }
 
 Task<Result<>> record_copies(Node& node, Members& members, RunId run) {
-  std::optional<Epoch> latest;
-  for (const std::shared_ptr<Member>& member : members.of_run(run)) {
-    const Epoch* known = member->decided();
-    if (known != nullptr && (!latest || latest->number < known->number)) latest = *known;
-  }
+  const std::optional<Epoch> latest = members.newest_on_disk(run);
   if (!latest) co_return Result<>();
   const Result<> recorded = co_await node.in_store(Lane::kControl, record_epoch, run, *latest);
   if (!recorded) co_return recorded;
   for (const std::shared_ptr<Member>& member : members.of_run(run))
-    member->recorded |= member->decided() != nullptr && member->decided()->number <= latest->number;
+    member->handle(member_event::Recorded{latest->number});
   co_return Result<>();
 }
 
@@ -79,8 +76,8 @@ Task<Result<>> tell_fellows(Node& node, Members& members, RunId run) {
     if (!answer.result) continue;
     if (*answer.result && head.position_of(asked[answer.from])) ++carriers;
     for (const std::shared_ptr<Member>& tombstone : tombstones) {
-      tombstone->told.insert(asked[answer.from]);
-      tombstone->carried |= carriers >= head.quorum();
+      tombstone->handle(member_event::Told{asked[answer.from]});
+      if (carriers >= head.quorum()) tombstone->handle(member_event::Carried{});
     }
   }
   co_return outcome;

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "helper/ledger/members.hpp"
-
 namespace tp {
 namespace {
 
@@ -74,8 +72,8 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
     if (!is_old) clock_.note(step, acceptor.votes_in(step), is_full(step), news_);
   }
   node_.traffic.add(clock_);
-  member_->on_change = [this](StepIndex step) { on_change(step); };
-  member_->on_handoff = [this](const Handoff& news) { on_handoff(news); };
+  member_->listen(
+      {std::bind_front(&Publisher::on_change, this), std::bind_front(&Publisher::on_handoff, this)});
   scope_.spawn(this->run());
   if (leading_ && !is_full(oldest_))
     watch_filling(oldest_);  // A ledger that has moved may get no more votes.
@@ -84,9 +82,8 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
 Publisher::~Publisher() {
   if (procession_) procession_->cut(procession_->next_at(Procession::Gate::kVisible) + 1);
   node_.traffic.remove(clock_);
-  member_->on_change = nullptr;
-  member_->on_handoff = nullptr;
-  member_->assembling = false;
+  member_->listen({});
+  member_->handle(member_event::Assembling{false});
 }
 
 bool Publisher::is_full(StepIndex step) const {
@@ -95,8 +92,6 @@ bool Publisher::is_full(StepIndex step) const {
 
 void Publisher::on_change(StepIndex step) {
   const StepIndex published = member_->acceptor().published();
-  if (auto spent = std::exchange(member_->spent, {}))
-    scope_.spawn(free_by_degrees(node_.loop, std::move(*spent)));
   clock_.advance(published);
   clock_.note(step, member_->acceptor().votes_in(step), is_full(step), node_.loop.now());
   if (std::exchange(oldest_, published) != published) {
@@ -219,18 +214,19 @@ Task<> Publisher::publish_from(StepIndex first) {
 // The votes that this member lacks of a quiet step are most likely with the others. A step with no field due
 // is full from the start, but belongs to the run only once a later one has a block.
 bool Publisher::may_prepare(StepIndex step) const {
-  return leading_ && member_->assembling && member_->problem.message.empty() && procession_->has(step) &&
-         under_way_.size() < kMostStepsAtOnce && step < member_->acceptor().end() &&
+  return leading_ && member_->notes().assembling && member_->notes().problem.message.empty() &&
+         procession_->has(step) && under_way_.size() < kMostStepsAtOnce && step < member_->acceptor().end() &&
          (is_full(step) ||
           (quiet_for(step) >= kStagger && procession_->next_at(Procession::Gate::kComplete) == step));
 }
 
 // It may hang in an older step, which must not make the others defer.
 void Publisher::note_assembling() {
-  member_->assembling =
+  const bool is_at_it =
       !under_way_.empty() && under_way_.front().step == oldest_ &&
       procession_->next_at(procession_->has(oldest_) ? Procession::Gate::kComplete
                                                      : Procession::Gate::kVisible) > oldest_;
+  member_->handle(member_event::Assembling{is_at_it});
 }
 
 Task<> Publisher::try_step(Attempt& attempt) {
@@ -281,7 +277,7 @@ void Publisher::note_problem(Result<Publication> publication) {
   if (publication && publication->kind == Publication::Kind::kDroppedOut) return;
   StepProblem problem =
       publication ? std::move(publication->problem) : StepProblem{publication.error().message, {}};
-  if (problem.message != member_->problem.message) {
+  if (problem.message != member_->notes().problem.message) {
     spdlog::warn("{} of {} cannot be published: {}", run_->declaration.step_name(oldest_),
                  to_string(member_->run()), problem.message);
   }
@@ -292,7 +288,7 @@ void Publisher::note_problem(Result<Publication> publication) {
   problem.rests =
       problem.permanent || is_removed || (is_lost && node_.loop.now() >= *lost_since_ + kSecondLook);
   stuck_ = problem.permanent;
-  member_->problem = std::move(problem);
+  member_->handle(member_event::Stalled{std::move(problem)});
   on_rest_();
 }
 
@@ -307,7 +303,7 @@ void Publisher::announce(Published notice) {
     notice.to = {member_->run(), config(), other.id};
     node_.rpc.tell(node_.peers.link(other.address), notice);
   }
-  member_->advance(notice.published);
+  member_->handle(member_event::Advanced{notice.published});
 }
 
 // Gives the step's full set of decided votes, if it has one and this member is the one to publish it.
