@@ -6,10 +6,11 @@ from pathlib import Path, PurePosixPath
 
 ROOT = Path(__file__).resolve().parents[1]
 
-POOL = "cli faults simulation store publish"
+POOL = "cli faults simulation scale store publish"
 RANK = "client writer sharing fields examples"
 RESULTS = "reader fields dashboard"
-# The folders of tests/ that exercise a path, besides the one that has its module's name.
+# The folders of tests/ that exercise a path, besides the one that has its module's name
+# and those that include one of its headers.
 # A path that is not listed, such as src/common/base, touches every test.
 USERS = {
     "src/operator/admin": "cli dashboard scaling",
@@ -49,6 +50,12 @@ USERS = {
 }
 
 
+def includers(module: str) -> set[str]:
+    include = f'#include "{module.removeprefix("src/")}/'
+    sources = (ROOT / "tests").rglob("*.[ch]pp")
+    return {file.relative_to(ROOT).parts[1] for file in sources if include in file.read_text()}
+
+
 def touched_by(path: PurePosixPath) -> list[str]:
     top, folder, module = ("/".join(path.parts[:depth]) for depth in (1, 2, 3))
     if top == "tests":
@@ -56,7 +63,7 @@ def touched_by(path: PurePosixPath) -> list[str]:
             return [str(path)]
         return ["tests" if folder in ("tests/support", "tests/conftest.py") else folder]
     if module in USERS and top == "src":
-        names = [path.parts[2], "docs/test_source_tree.py", *USERS[module].split()]
+        names = [path.parts[2], "docs/test_source_tree.py", *USERS[module].split(), *includers(module)]
     elif top in USERS:
         names = USERS[top].split()
     else:

@@ -24,6 +24,9 @@ def test_a_module_includes_only_those_after_it():
     assert not upward
 
 
+DEFINITION = re.compile(r"(?:struct|class|union|enum class|enum) (?:\[\[\w+]] )?(\w+)(?: final)? [:{]")
+
+
 def types_defined_in(source: str) -> Iterator[str]:
     """The full names of the types that have external linkage. It relies on clang-format's layout."""
     namespaces: list[str] = []
@@ -32,7 +35,7 @@ def types_defined_in(source: str) -> Iterator[str]:
             namespaces.append(opened[1])
         elif line.startswith("}  // namespace"):
             namespaces.pop()
-        elif defined := re.match(r"(?:struct|class|union|enum class|enum) (?:\[\[\w+]] )?(\w+)(?: final)? [:{]", line):
+        elif defined := DEFINITION.match(line):
             if all(namespaces):
                 yield "::".join([*namespaces, defined[1]])
 
