@@ -92,6 +92,12 @@ struct CountedPool::Member {
     helper.emplace(std::move(config), HelperEnv{process, network, kv, store, store, records, votes});
   }
 
+  void end() {
+    network.close_all();
+    helper.reset();
+    process.kill();
+  }
+
   Address address;
   sim::Site site;
   sim::Process process;
@@ -137,9 +143,7 @@ void CountedPool::drain(Member& member) {
   std::erase(running_, &member);
   ++draining_;
   member.helper->drain([this, &member] {
-    member.network.close_all();
-    member.helper.reset();
-    member.process.kill();
+    member.end();
     member.kv.end_lease();
     --draining_;
   });
@@ -159,6 +163,17 @@ void CountedPool::resize(size_t helpers, Duration spread) {
 void CountedPool::drain_oldest(size_t helpers) {
   for (; helpers > 0; --helpers) drain(*running_.front());
   resize(running_.size());
+}
+
+void CountedPool::kill_oldest(size_t helpers) {
+  for (Member* member : std::span(running_).first(helpers)) member->end();
+  std::erase_if(running_, [](const Member* member) { return !member->helper; });
+}
+
+uint64_t CountedPool::count_of(const std::string& event) const {
+  uint64_t sum = 0;
+  for (Member* member : running_) sum += member->helper->report().counters[event];
+  return sum;
 }
 
 std::vector<Address> CountedPool::addresses() const {

@@ -39,9 +39,11 @@ class CountedPool {
   // Returns once the pool has that size. Helpers start or begin to drain over `spread`, the newest first.
   void resize(size_t helpers, Duration spread = 2s);
   void drain_oldest(size_t helpers);
+  void kill_oldest(size_t helpers);
   [[nodiscard]] std::vector<Address> seeds() const;
   [[nodiscard]] std::vector<Address> addresses() const;  // Of the helpers that run, oldest first.
   [[nodiscard]] sim::Process& process_of(const Address& helper);
+  [[nodiscard]] uint64_t count_of(const std::string& event) const;  // On the helpers that run.
 
   // False if that takes over a simulated minute.
   [[nodiscard]] bool run_until(const std::function<bool()>& is_done);

@@ -67,6 +67,14 @@ TEST_F(News, OutlastsADrainOfAllWhoHadIt) {
   for (const Address& helper : pool.addresses()) expect_news_without_the_store(helper);
 }
 
+TEST_F(News, OutlastsTheDeathOfAllEldersAtOnce) {
+  finish();
+  pool.resize(40);
+  pool.kill_oldest(5);
+  pool.scheduler.run_for(10s);  // Their leases end.
+  for (const Address& helper : pool.addresses()) expect_news_without_the_store(helper);
+}
+
 TEST_F(News, ARemovedRunIsSeenToBeGoneWhicheverHelperIsPaused) {
   const CheckRun check{.run = run(), .look_in_store = true};
   const std::vector<Address> helpers = pool.addresses();

@@ -16,7 +16,7 @@ std::vector<Identity> choose_elders(const Directory& directory) {
 
 Elders::Elders(Node& node) : node_(node), changed_(node.loop) {
   node_.directory.observe([this] {
-    if (has_news_ && node_.directory.helpers_changed()) changed_.ring();
+    if ((has_news_ || relied_on_) && node_.directory.helpers_changed()) changed_.ring();
   });
   node_.rpc.serve<Inherit>(Access::kPoolKey, [this](const Inherit& request, const Caller& caller) {
     scope_.spawn(inherit(request.from, caller));
@@ -24,9 +24,30 @@ Elders::Elders(Node& node) : node_(node), changed_(node.loop) {
   scope_.spawn(watch());
 }
 
-bool Elders::is_elder() const {
-  return std::ranges::count(choose_elders(node_.directory), node_.self.incarnation, &Identity::incarnation) >
-         0;
+std::set<Incarnation> Elders::elders() const {
+  std::set<Incarnation> all;
+  for (const Identity& elder : choose_elders(node_.directory)) all.insert(elder.incarnation);
+  return all;
+}
+
+// The ring mixes the domains, and is blind to age.
+std::vector<Address> Elders::hearers(bool with_witnesses) const {
+  std::vector<Address> all;
+  for (const Identity& elder : choose_elders(node_.directory)) all.push_back(elder.address);
+  const std::vector<const HelperEntry*>& ring = node_.directory.ring();
+  const size_t wanted = all.size() * (with_witnesses ? 2 : 1);
+  const size_t start = node_.loop.random() >> 1U;
+  for (size_t i = 0; i < ring.size() && all.size() < wanted; ++i) {
+    const Address& other = ring[(start + i) % ring.size()]->identity.address;
+    if (std::ranges::count(all, other) == 0) all.push_back(other);
+  }
+  return all;
+}
+
+void Elders::witness(const std::set<Incarnation>& told) {
+  if (!relied_on_) relied_on_ = told;
+  std::erase_if(*relied_on_, [&](Incarnation elder) { return !told.contains(elder); });
+  changed_.ring();
 }
 
 // Whoever tells an elder tells them all. But one who takes this helper for an elder in error may know none.
@@ -35,7 +56,7 @@ void Elders::note_news() {
     informed_.clear();
     changed_.ring();
   } else if (!has_news_) {
-    for (const Identity& elder : choose_elders(node_.directory)) informed_.insert(elder.incarnation);
+    informed_.merge(elders());
   }
   has_news_ = true;
 }
@@ -56,16 +77,21 @@ bool Elders::is_free() const { return node_.loop.now() >= drainer_leaves_at_ || 
 Task<> Elders::watch() {
   for (;;) {
     co_await changed_;
+    const std::set<Incarnation> present = elders();
+    const auto is_no_elder = [&](Incarnation helper) { return !present.contains(helper); };
+    if (relied_on_) std::erase_if(*relied_on_, is_no_elder);
+    if (relied_on_ && relied_on_->empty()) {
+      relied_on_ = present;
+      informed_.clear();
+      has_news_ = true;
+    }
     const std::vector<Identity> lacking = heirs();
     for (const Identity& heir : lacking) {
       if (asked_.insert(heir.incarnation).second) scope_.spawn(bequeath(heir));
     }
     // One that ceases to be an elder misses news, and may become one again.
-    const std::vector<Identity> elders = choose_elders(node_.directory);
-    std::erase_if(informed_, [&](Incarnation helper) {
-      return std::ranges::count(elders, helper, &Identity::incarnation) == 0;
-    });
-    if (lacking.empty() && !elders.empty() && !is_elder()) has_news_ = false;
+    std::erase_if(informed_, is_no_elder);
+    if (lacking.empty() && !present.empty() && !is_elder()) has_news_ = false;
   }
 }
 

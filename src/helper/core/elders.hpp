@@ -1,5 +1,6 @@
 // News that spares helpers a look in a store that may be down. A few helpers keep it in memory: the oldest,
 // spread over the failure domains. Others ask them, and they hand it on to those that take their place.
+// All may die before that, so some others witness each piece of news, and hand it on if they must.
 #pragma once
 
 #include "helper/node/node.hpp"
@@ -15,6 +16,15 @@ struct Inherit {
   MSGPACK_DEFINE(from)
 };
 
+template <class News>
+struct Told {
+  static constexpr uint16_t kType = News::kType;
+  using Reply = NoReply;
+  News news;
+  std::set<Incarnation> elders;  // That get it. Any other helper that does is a witness.
+  MSGPACK_DEFINE(news, elders)
+};
+
 // So many that a majority is left after the failures that the pool bears, and one more.
 std::vector<Identity> choose_elders(const Directory& directory);
 
@@ -26,12 +36,12 @@ class Elders {
 
   explicit Elders(Node& node);
 
-  // An elder that does not get it goes without.
+  // An elder that does not get it goes without. Of several who tell the same, one finds the witnesses.
   template <class News>
-  void tell(const News& news) {
+  void tell(const News& news, bool with_witnesses = true) {
+    const Told<News> told{news, elders()};
     const Inbox<Answer<NoReply>> unread(node_.loop);
-    for (const Identity& elder : choose_elders(node_.directory))
-      node_.ask(elder.address, news, kFetchPatience, unread);
+    for (const Address& hearer : hearers(with_witnesses)) node_.ask(hearer, told, kFetchPatience, unread);
   }
 
   // `take` gets each answer, however late. This returns once it has `enough`, or only as
@@ -40,22 +50,25 @@ class Elders {
   Task<> ask(Question question, Take<Question> take, std::function<bool()> enough) {
     if (enough()) co_return;
     const Inbox<bool> answers(node_.loop);
-    const std::vector<Identity> elders = choose_elders(node_.directory);
-    const size_t spared = std::min<size_t>(node_.directory.failures(), elders.size() / 3);
-    for (const Identity& elder : elders)
+    const std::vector<Identity> all = choose_elders(node_.directory);
+    const size_t spared = std::min<size_t>(node_.directory.failures(), all.size() / 3);
+    for (const Identity& elder : all)
       scope_.spawn(ask_one(elder.address, question, kAskPatience, take, answers));
-    for (size_t awaited = elders.size() - spared; awaited > 0 && !enough(); --awaited) co_await answers;
+    for (size_t awaited = all.size() - spared; awaited > 0 && !enough(); --awaited) co_await answers;
   }
 
-  // A new elder gets all of this kind by an empty question.
-  template <class Question>
-  void add_kind(Take<Question> take) {
+  // `hear` gets what this helper is told. A new elder gets all of this kind by an empty question.
+  template <class News, class Question>
+  void add_kind(std::function<void(const News&)> hear, Take<Question> take) {
+    node_.rpc.serve<Told<News>>(Access::kPoolKey, [this, hear](const Told<News>& told, const Caller& caller) {
+      hear(told.news);
+      told.elders.contains(node_.self.incarnation) ? note_news() : witness(told.elders);
+      caller.reply(NoReply());
+    });
     kinds_.push_back([this, take](const Address& from, const Inbox<bool>& outcome) {
       scope_.spawn(ask_one(from, Question(), kFetchPatience, take, outcome));
     });
   }
-  // Call it when this helper has been told something.
-  void note_news();
 
   void drain();
   // False for the moment that a drainer needs to hand its news on.
@@ -76,7 +89,11 @@ class Elders {
     outcome.push(answer.result.has_value());
   }
 
-  [[nodiscard]] bool is_elder() const;
+  void note_news();
+  void witness(const std::set<Incarnation>& told);
+  [[nodiscard]] std::set<Incarnation> elders() const;
+  [[nodiscard]] std::vector<Address> hearers(bool with_witnesses) const;
+  [[nodiscard]] bool is_elder() const { return elders().contains(node_.self.incarnation); }
   [[nodiscard]] std::vector<Identity> heirs() const;  // The elders that may lack this helper's news.
   Task<> watch();
   Task<> bequeath(Identity heir);
@@ -87,6 +104,7 @@ class Elders {
   bool has_news_ = false;
   std::set<Incarnation> informed_;
   std::set<Incarnation> asked_;
+  std::optional<std::set<Incarnation>> relied_on_;  // The elders that were told all that it has witnessed.
   Instant drainer_leaves_at_ = Instant::max();
   Bell changed_;
   Scope scope_;

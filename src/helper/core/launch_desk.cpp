@@ -17,11 +17,11 @@ FoundRun found(const std::optional<PlacedRun>& placed) {
 
 LaunchDesk::LaunchDesk(Node& node, Elders& elders) : node_(node), elders_(elders) {
   node_.serve(this, &LaunchDesk::take, Access::kAnyKey);
-  node_.serve(this, &LaunchDesk::hear);
   node_.serve(this, &LaunchDesk::tell_known);
   node_.rpc.serve<GetStamp>(Access::kAnyKey,
                             [this](GetStamp /*request*/, const Caller& caller) { caller.reply(present()); });
-  elders_.add_kind<AskLaunches>(std::bind_front(&LaunchDesk::take_known, this));
+  elders_.add_kind<LaunchNews, AskLaunches>(std::bind_front(&LaunchDesk::hear, this),
+                                            std::bind_front(&LaunchDesk::take_known, this));
 }
 
 void LaunchDesk::take(const FindRun& request, const Caller& caller) {
@@ -160,12 +160,10 @@ std::optional<uint64_t> LaunchDesk::alive_since(const Mark& mark, Instant since)
   return life->second.launch;
 }
 
-void LaunchDesk::hear(const LaunchNews& news, const Caller& caller) {
+void LaunchDesk::hear(const LaunchNews& news) {
   remember(news);
-  elders_.note_news();
   // Now, since that helper may be gone when a late machine asks.
   scope_.spawn(date_news(news));
-  caller.reply(NoReply());
 }
 
 void LaunchDesk::remember(const LaunchNews& news) {

@@ -38,7 +38,7 @@ class LaunchDesk {
   Task<> date_news(LaunchNews news);
   [[nodiscard]] Stamp present() const;
   [[nodiscard]] std::optional<uint64_t> alive_since(const Mark& mark, Instant since) const;
-  void hear(const LaunchNews& news, const Caller& caller);
+  void hear(const LaunchNews& news);
   void remember(const LaunchNews& news);
 
   Node& node_;

@@ -27,7 +27,6 @@ struct PlacedRun {
 // store is down. It is sent once, and kept in memory.
 struct LaunchNews {
   static constexpr uint16_t kType = 87;
-  using Reply = NoReply;
   FindRun request;
   std::string user;
   uint64_t launch = 0;

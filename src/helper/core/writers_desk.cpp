@@ -42,9 +42,8 @@ WritersDesk::WritersDesk(Node& node, Members& members, Elders& elders, RunLooks&
       roll_call_(node, members),
       end_desk_(node, members, std::bind_front(&WritersDesk::follow, this)) {
   node_.serve(this, &WritersDesk::take, Access::kAnyKey);
-  node_.serve(this, &WritersDesk::hear);
   node_.serve(this, &WritersDesk::tell_finished);
-  elders_.add_kind<AskFinished>(take_news_);
+  elders_.add_kind<FinishNews, AskFinished>([this](const FinishNews& news) { remember({news}); }, take_news_);
   members_.observe(std::bind_front(&WritersDesk::follow, this));
   node_.directory.observe([this] {
     for (const RunId& run : node_.directory.changed_runs()) {
@@ -148,19 +147,13 @@ Task<> WritersDesk::close_as_finished(RunId id, StepIndex end) {
   const RunRef run = node_.directory.run(id);
   if (marked && run) {
     const FinishNews news{id, run->owner, end};
-    if (!finished_.contains(id)) elders_.tell(news);
+    if (!finished_.contains(id)) elders_.tell(news, *marked);
     remember({news});
     const Inbox<Answer<NoReply>> closed(node_.loop);
     node_.ask(node_.self.address, CloseRun{id}, kFinishTime, closed);
     co_await closed;
   }
   closing_.erase(id);
-}
-
-void WritersDesk::hear(const FinishNews& news, const Caller& caller) {
-  remember({news});
-  elders_.note_news();
-  caller.reply(NoReply());
 }
 
 void WritersDesk::remember(const std::vector<FinishNews>& news) {

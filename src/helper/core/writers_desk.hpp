@@ -13,7 +13,6 @@ namespace tp {
 // is sent once, and kept in memory.
 struct FinishNews {
   static constexpr uint16_t kType = 88;
-  using Reply = NoReply;
   RunId run;
   std::string owner;
   StepIndex end = 0;  // Past its last published step.
@@ -41,7 +40,6 @@ class WritersDesk {
                                          bool in_store);
   Task<Result<RunProgress>> look(RunId id, Survey survey, bool in_store);
   Task<> close_as_finished(RunId id, StepIndex end);
-  void hear(const FinishNews& news, const Caller& caller);
   void remember(const std::vector<FinishNews>& news);
   void tell_finished(const AskFinished& request, const Caller& caller);
   Task<> ask_elders(const RunId& id);
