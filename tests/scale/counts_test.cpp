@@ -85,5 +85,15 @@ TEST(Counts, WhenEveryHelperIsSlowNoVoteIsAskedForTwice) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(costs.of<PrepareBlocks>().requests, kMachines), "PrepareBlocks");
 }
 
+TEST(Counts, HelpersThatAreAskedForTheSameVotesDoNotOutbidEachOther) {
+  constexpr uint32_t kMachines = 20;
+  CountedPool pool(16);
+  CountedJobs jobs(pool);
+  jobs.launch({{.ranks = 4 * kMachines, .ranks_on_a_machine = 4}});
+  for (const Address& helper : pool.addresses()) pool.process_of(helper).site.link_delay = 65ms;
+  jobs.send_step();
+  EXPECT_EQ(pool.count_of("ballot_outbid"), 0);
+}
+
 }  // namespace
 }  // namespace tp::testing

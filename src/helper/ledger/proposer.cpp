@@ -1,11 +1,31 @@
 #include "helper/ledger/proposer.hpp"
 
+#include <sodium.h>
+
 #include "common/format/seats.hpp"
 #include "common/protocol/tuning.hpp"
 #include "helper/ledger/chain.hpp"
 #include "helper/ledger/look_up.hpp"
 
 namespace tp {
+namespace {
+
+// BLAKE2b, since a sender chooses the digests. Nothing unless each proposal has one.
+std::optional<Digest> hash_of_proposals(const std::vector<Proposal>& proposals) {
+  std::vector<std::tuple<Slot, Digest, Holders>> values;
+  values.reserve(proposals.size());
+  for (const Proposal& proposal : proposals) {
+    if (!proposal.own) return std::nullopt;
+    values.emplace_back(proposal.slot, *proposal.own, proposal.holders);
+  }
+  const std::string text = serialize(values);
+  std::array<unsigned char, sizeof(Digest)> hash{};
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
+                     text.size(), nullptr, 0);
+  return std::bit_cast<Digest>(hash);
+}
+
+}  // namespace
 
 using Kind = Decision::Kind;
 
@@ -30,6 +50,7 @@ Task<Decisions> Proposer::propose(StepName step, std::vector<Proposal> proposals
   Batch batch{.step = std::move(step), .deadline = deadline, .decisions = Decisions(proposals.size())};
   for (size_t i = 0; i < proposals.size(); ++i)
     batch.open[proposals[i].slot] = {proposals[i], i, proposals[i].holders};
+  batch.hash = hash_of_proposals(proposals);
   for (uint32_t attempt = 0; !batch.open.empty(); ++attempt) {
     if (attempt > 0) node_.count("proposal_retried");
     if (attempt > 1)
@@ -65,12 +86,16 @@ Epoch Proposer::newest_config(const RunId& run) const {
   return entry ? entry->ledger : Epoch();
 }
 
+// An uplink gives a late batch to further helpers. With ballots of their own, they would outbid each other.
+Ballot Proposer::next_ballot(const Batch& batch) {
+  if (batch.hash) return {batch.round, Incarnation{batch.hash->high}, batch.hash->low};
+  return {batch.round, node_.self.incarnation, ++last_serial_};
+}
+
 // Gives a binding to each proposal that lacks one, if a quorum promises.
 Task<> Proposer::prepare(Batch& batch, Epoch config) {
-  Prepare request{{batch.step.run, config.id, {}},
-                  batch.step.step,
-                  {},
-                  {batch.round, node_.self.incarnation, ++last_serial_}};
+  Prepare request{{batch.step.run, config.id, {}}, batch.step.step, {}, next_ballot(batch)};
+  const bool is_shared = batch.hash.has_value();
   for (auto& [slot, open] : batch.open) {
     std::optional<Binding>& binding = open.proposal.binding;
     if (binding && binding->config != config.id) binding.reset();
@@ -99,6 +124,11 @@ Task<> Proposer::prepare(Batch& batch, Epoch config) {
     }
     const Binding binding{config.id, request.ballot, open.highest ? open.highest->digest : *proposal.own};
     const bool is_own = binding.digest == proposal.own;
+    if (!is_own && is_shared) {  // Another helper's quorum may have shown no vote.
+      batch.hash.reset();
+      batch.round = std::max(batch.round, request.ballot.round + 1);
+      continue;
+    }
     if (!is_own) node_.count("earlier_commit_finished");
     proposal.binding = binding;
     open.holders = is_own ? proposal.holders : open.highest->holders;
@@ -194,7 +224,7 @@ Task<> Proposer::poll(Batch& batch, const Epoch& config, Request request, const 
     open.yes = 0;
     open.highest.reset();
   }
-  Tally tally;
+  Tally tally{.next_round = batch.round + 1};
   size_t awaited = config.members.size();
   const auto is_undecided = [&](Slot slot) {
     const size_t yes = batch.open.at(slot).yes;
@@ -253,7 +283,8 @@ void Proposer::count_reply(const VoteReply& reply, Batch& batch, const std::vect
   if (!reply.outbid.empty()) {
     node_.count("ballot_outbid");
     tally.outbid = true;
-    batch.round = std::max(batch.round, reply.promised_round + 1);
+    // The higher ballot may be this very batch's, from a helper that is a round ahead.
+    batch.round = std::max({batch.round, tally.next_round, reply.promised_round + (batch.hash ? 0 : 1)});
     batch.cause.message = "another helper is proposing the same block";
   }
   for (const Slot slot : slots)

@@ -60,6 +60,8 @@ class Proposer {
     std::map<Slot, Open> open;
     Decisions decisions;
     uint64_t round = 1;
+    // Of the proposals, while the ballots are named after it. Those may be bound to no other digests.
+    std::optional<Digest> hash;
     StepIndex published = 0;
     bool is_last = false;  // These two from the answers to the last prepare.
     std::optional<SeatNumber> lowest;
@@ -75,8 +77,10 @@ class Proposer {
     bool is_past_the_end = false;
     size_t ended = 0;
     bool outbid = false;
+    uint64_t next_round = 0;  // At least, if it is outbid.
   };
 
+  Ballot next_ballot(const Batch& batch);
   Task<> prepare(Batch& batch, Epoch config);
   Task<> refuse_later_numbers(Batch& batch, SeatNumber lowest, std::vector<Slot> empty);
   Task<> accept(Batch& batch, Epoch config);
