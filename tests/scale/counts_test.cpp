@@ -4,6 +4,7 @@
 
 #include "common/protocol/check.hpp"
 #include "counted_job.hpp"
+#include "helper/core/accountant.hpp"
 #include "helper/hold/messages.hpp"
 #include "helper/relay/messages.hpp"
 
@@ -32,9 +33,9 @@ CostsOfJobs costs_of(size_t helpers, const std::vector<JobShape>& shapes) {
   return costs;
 }
 
-// Every helper keeps a copy of etcd.
-uint64_t beside_the_feed(const Costs& costs) {
-  return costs.total().requests - costs.of<GetChanges>().requests;
+// Every helper keeps a copy of etcd, and asks about each user, however many runs they have.
+uint64_t for_the_runs(const Costs& costs) {
+  return costs.total().requests - costs.of<GetChanges>().requests - costs.of<ReportUsers>().requests;
 }
 
 TEST(Counts, ARunCostsNoMoreMessagesInALargerPool) {
@@ -43,7 +44,7 @@ TEST(Counts, ARunCostsNoMoreMessagesInALargerPool) {
   const CostsOfJobs large = costs_of(160, shapes);
   for (const auto phase :
        {&CostsOfJobs::launch, &CostsOfJobs::step, &CostsOfJobs::rest, &CostsOfJobs::finish}) {
-    EXPECT_LE(beside_the_feed(large.*phase), beside_the_feed(small.*phase) * 3 / 2);
+    EXPECT_LE(for_the_runs(large.*phase), for_the_runs(small.*phase) * 3 / 2);
     EXPECT_LE((large.*phase).of_store(), (small.*phase).of_store() * 3 / 2);
   }
 }
@@ -53,6 +54,13 @@ TEST(Counts, AHelperAtRestAsksItsRelaysNoMoreOftenWithMoreRuns) {
   const Costs many = costs_of(24, {20, JobShape()}).rest;
   EXPECT_GT(few.of<GetChanges>().bytes, 0);
   EXPECT_LE(many.of<GetChanges>().bytes, few.of<GetChanges>().bytes * 3 / 2);
+}
+
+TEST(Counts, AHelperAsksAboutAUserNoMoreOftenWithMoreRuns) {
+  const Costs few = costs_of(24, {2, JobShape()}).launch;
+  const Costs many = costs_of(24, {20, JobShape()}).launch;
+  EXPECT_GT(few.of<ReportUsers>().requests, 0);
+  EXPECT_LE(many.of<ReportUsers>().requests, few.of<ReportUsers>().requests * 3 / 2);
 }
 
 TEST(Counts, MoreRanksAskNoMoreOfTheStore) {
