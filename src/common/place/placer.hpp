@@ -145,6 +145,11 @@ class Placer {
   [[nodiscard]] std::optional<ViewEntry> choose(Job& job);
   void start_copy(Job& job);
   void send_parts();
+  void end_copy(Copies::iterator copy, bool holds);
+  void finish(Job& job, PieceReceipts receipts);
+  void drop(uint64_t serial);
+
+  // In placer_answers.cpp.
   void on_progress(uint64_t number, uint64_t bytes);
   void on_answer(uint64_t number, Result<PieceAnswer> answer);
   [[nodiscard]] Result<> check_domain(Job& job, const Address& from, const PieceAnswer& answer);
@@ -154,15 +159,16 @@ class Placer {
   void put_off(Copies::iterator copy, Duration busy_for, std::string reason);
   void give_up(Copies::iterator copy, const Error& why);
   void note_failure(Job& job, std::string reason);
+
+  // In placer_hedging.cpp.
   void note_own_delay(Copy& copy);
   void note_speed(Copy& copy);
   [[nodiscard]] Duration late_after(const Copy& copy) const;
+  [[nodiscard]] bool is_late(const Copy& copy, Instant now) const;
   void watch(uint64_t number, Copy& copy);
   void check(uint64_t number);
+  void hedge(Copies::iterator found, Instant now);
   void recall(uint64_t number, const Copy& copy);
-  void end_copy(Copies::iterator copy, bool holds);
-  void finish(Job& job, PieceReceipts receipts);
-  void drop(uint64_t serial);
 
   Loop& loop_;
   Rpc& rpc_;

@@ -1,0 +1,126 @@
+// When the Placer takes a copy for late, and what it does then.
+#include "common/place/placer.hpp"
+
+namespace tp {
+
+void Placer::note_own_delay(Copy& copy) {
+  copy.was_held_up = copy.was_held_up || loop_.now() - copy.check_at > kLeastLate;
+}
+
+void Placer::note_speed(Copy& copy) {
+  note_own_delay(copy);
+  if (copy.was_held_up) return;
+  const Instant now = loop_.now();
+  routes_.note_wait(Routes::Wait::kBytes, copy.to, copy.flight.longest_wait(now), now);
+  if (const std::optional<Duration> wait = copy.flight.longest_wait_to_arrive(now))
+    routes_.note_wait(Routes::Wait::kArrival, copy.to, *wait, now);
+  if (const std::optional<double> pace = copy.flight.seconds_per_byte(now))
+    routes_.note_pace(copy.to, *pace, now);
+  if (const std::optional<Duration> wait = copy.flight.wait_for_receipt(now)) {
+    routes_.note_wait(Routes::Wait::kReceipt, copy.to, *wait, now);
+    if (copy.job.size > kLongSyncBytes) routes_.note_wait(Routes::Wait::kLongReceipt, copy.to, *wait, now);
+  }
+}
+
+// A piece that has been late more often than helpers may fail gets twice as long each time, so it gets
+// through however slow the link. But a helper that has not said a word gets that only if no other has.
+Duration Placer::late_after(const Copy& copy) const {
+  const Job& job = copy.job;
+  const uint32_t hedges = copy.flight.is_granted() ? job.hedges : job.silences;
+  const bool is_on_its_way = !copy.flight.goes_with_offer() && !copy.flight.has_arrived();
+  Duration limit =
+      routes_.late_after(is_on_its_way ? Routes::Wait::kArrival : Routes::Wait::kBytes, copy.to, loop_.now());
+  if (job.hedges == 0 && !job.piece.raw.empty() && copy.flight.goes_with_offer() &&
+      routes_.has_quick_link(loop_.now())) {
+    // Only the kernel can tell that a piece which went with its offer is still on its way.
+    if (!copy.flight.is_granted() && rpc_.is_stuck(copy.control, kLeastLate)) return kLeastLate;
+    // Two helpers that were slow with such pieces may both have waited for one that is faulty.
+    limit = std::min(limit, kMostLate);
+  }
+  if (rpc_.is_connecting(copy.control)) return limit;
+  // One hedge has shown that it is not the helpers, if all of them are as silent as the first.
+  if (hedges > 0 && job.in_flight > routes_.failures() && heard_ < job.began && routes_.is_in_view(copy.to))
+    return kMemory;
+  for (size_t nth = routes_.failures(); nth < hedges && 2 * limit < kLongestRest; ++nth) limit *= 2;
+  return limit;
+}
+
+bool Placer::is_late(const Copy& copy, Instant now) const {
+  const Duration limit = late_after(copy);
+  const Duration usual = routes_.usual_time(copy.job.size, copy.to, now);
+  const Duration usual_receipt = routes_.usual_wait(Routes::Wait::kReceipt, copy.to, now);
+  const Duration usual_long = routes_.usual_wait(Routes::Wait::kLongReceipt, copy.to, now);
+  return now >= copy.flight.due(limit, usual_long) || copy.flight.crawls(limit, usual, now) ||
+         copy.flight.lingers(limit, usual, usual_receipt, usual_long, now);
+}
+
+void Placer::watch(uint64_t number, Copy& copy) {
+  // Others' receipts only put it off, and check() looks at them.
+  copy.check_at =
+      std::clamp(copy.flight.due(late_after(copy)), loop_.now() + kQueueSlack / 2, loop_.now() + kLeastLate);
+  copy.timer = loop_.at(copy.check_at, [this, number] { check(number); });
+}
+
+void Placer::check(uint64_t number) {
+  const auto found = copies_.find(number);
+  Copy& copy = found->second;
+  const Instant now = loop_.now();
+  note_own_delay(copy);
+  // No call waits on that link, so nothing else tells that its parts are lost.
+  if (copy.bulk != 0 && !rpc_.is_open(copy.bulk) && !copy.flight.has_arrived()) {
+    copy.job.trouble = fmt::format("{}: the connection was closed", copy.to);
+    recall(number, copy);
+    end_copy(found, false);
+    return pump();
+  }
+  // A process that has itself been held up may not even have sent what it waits for.
+  if (!is_late(copy, now) || (now - copy.check_at > kQueueSlack / 2 && !std::exchange(copy.excused, true)))
+    return watch(number, copy);
+  hedge(found, now);
+  pump();
+}
+
+void Placer::hedge(Copies::iterator found, Instant now) {
+  auto& [number, copy] = *found;
+  Job& job = copy.job;
+  if (!copy.flight.is_granted()) job.silent.push_back({copy.to, copy.domain});
+  if (job.silent.size() > routes_.failures()) job.silent.erase(job.silent.begin());
+  if (rpc_.is_stuck(copy.control, kLeastLate) || rpc_.is_stuck(copy.bulk, kLeastLate))
+    job.unreached.insert(copy.to);
+  // A machine that is switched off says nothing of how long others may take.
+  if (rpc_.is_connecting(copy.control)) {
+    if (hooks_.on_dark) hooks_.on_dark(copy.to);
+    recall(number, copy);
+    return give_up(found, {Code::kUnavailable, "its machine does not answer"});
+  }
+  note_speed(copy);
+  // TCP would take long to notice that a cut has healed. But in an overload, connecting again only adds to
+  // it.
+  if (rpc_.is_open(copy.control) && rpc_.silence(copy.control) >= kMemory) peers_.reset(copy.control);
+  if (job.hedges++ == 0 && job.on_headway) job.on_headway();
+  if (!copy.flight.is_granted()) ++job.silences;
+  routes_.note_failed(copy.to, now);
+  job.trouble = fmt::format("{}: it is late", copy.to);
+  // Bytes that have arrived take no room, nor can those that went with the offer be taken back. And the hedge
+  // may well do worse. Where two copies must keep to different domains, it has to be known who is in the
+  // race. But a large piece may be late on every disk, and would cost too much to send again.
+  const bool may_have_arrived =
+      copy.flight.has_arrived() || (copy.flight.goes_with_offer() && !job.piece.raw.empty());
+  if (may_have_arrived && (job.copies == 1 || job.size > kLongSyncBytes) && !job.piece.stripe) {
+    copy.is_hedged = true;
+    --job.in_flight;
+  } else {
+    recall(number, copy);
+    end_copy(found, false);
+  }
+  if (job.hedges > routes_.failures() + 1 || heard_ < job.began) hooks_.on_failure();
+}
+
+// Closing the bulk link is the only way to take back bytes that have not arrived. The helper's other copies
+// lose theirs too, and start again.
+void Placer::recall(uint64_t number, const Copy& copy) {
+  rpc_.tell(copy.control, CancelPiece{number});
+  if (copy.bulk != 0 && copy.flight.on_wire() > 0) peers_.reset(copy.bulk);
+}
+
+}  // namespace tp
