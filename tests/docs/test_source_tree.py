@@ -7,8 +7,17 @@ from collections.abc import Iterator
 from support.build import ROOT
 
 SOURCES = ROOT / "src"
-TABLE = (ROOT / "docs/architecture.md").read_text().partition("| Folder in `src/` |")[2].partition("\n\n")[0]
-MODULES = [name for row in TABLE.splitlines()[1:] for name in re.findall(r"`(\w+/\w+)`", row.split("|")[1])]
+
+
+def table(heading: str) -> list[list[list[str]]]:
+    """For each row and cell, the names that it quotes."""
+    text = (ROOT / "docs/architecture.md").read_text().partition(f"| {heading} |")[2].partition("\n\n")[0]
+    rows = [row.split("|")[1:-1] for row in text.splitlines()[2:]]
+    return [[re.findall(r"`([\w/]+)`", cell) for cell in row] for row in rows]
+
+
+MAY_INCLUDE = {group: used for (group,), _, used in table("Group")}
+MODULES = [name for names, _ in table("Folder in `src/`") for name in names]
 
 
 def test_the_table_lists_every_module_once():
@@ -22,6 +31,19 @@ def test_a_module_includes_only_those_after_it():
               for used in re.findall(r'^#include "(\w+/\w+)/', file.read_text(), re.MULTILINE)
               if used in MODULES[:place]]
     assert not upward
+
+
+def test_the_modules_are_in_the_order_of_their_groups():
+    assert MODULES == [name for group in MAY_INCLUDE for name in MODULES if name.startswith(f"{group}/")]
+
+
+def test_a_group_includes_only_those_that_it_may():
+    strays = [f"{file.relative_to(ROOT)} includes {used}"
+              for group in SOURCES.iterdir()
+              for file in group.rglob("*.[ch]pp")
+              for used in re.findall(r'^#include "(\w+)/\w+/', file.read_text(), re.MULTILINE)
+              if used not in (group.name, *MAY_INCLUDE[group.name])]
+    assert not strays
 
 
 DEFINITION = re.compile(r"(?:struct|class|union|enum class|enum) (?:\[\[\w+]] )?(\w+)(?: final)? [:{]")

@@ -21,16 +21,15 @@
 #include "helper/daemon/stop_signals.hpp"
 #include "helper/disk/segment_journal.hpp"
 #include "helper/publish/assembler.hpp"
+#include "helper/setup/helper_folder.hpp"
+#include "helper/setup/services.hpp"
 #include "helper/upkeep/dean.hpp"
 #include "helper/upkeep/visitor.hpp"
-#include "operator/admin/services.hpp"
-#include "operator/local/helper_folder.hpp"
 
 namespace tp {
 namespace {
 
 namespace fs = std::filesystem;
-using local::Phase;
 
 constexpr uint64_t kRecordSegmentBytes = uint64_t{16} << 20;
 constexpr uint64_t kLeastSegments = 32;  // In the staging space, so that the last few fit in its margin.
@@ -64,7 +63,7 @@ Result<> take_identity(HelperConfig& config) {
   config.dir = fs::weakly_canonical(fs::absolute(config.dir));
   config.pid = getpid();
   if (config.domain.empty()) config.domain = host_name();
-  return local::claim_helper_folder(config.dir, config.id, draw_id()).map([&](const HelperId& id) {
+  return claim_helper_folder(config.dir, config.id, draw_id()).map([&](const HelperId& id) {
     config.ledger.id_is_drawn = config.id.empty() && has_drawn_form(id);
     config.id = id;
   });
@@ -95,7 +94,7 @@ Task<> announce_when_serving(EventLoop& loop, const Helper& helper, const Helper
     spdlog::warn("not yet in the pool; is etcd reachable?");
     remind = loop.now() + 30s;
   }
-  local::announce_phase(config.dir, Phase::kServing);
+  announce_phase(config.dir, HelperPhase::kServing);
   spdlog::info("serving as {} at {}, in domain {}", config.id, config.address, config.domain);
 }
 
@@ -125,7 +124,7 @@ Task<> show_headway(const HelperEnv& env, const Helper& helper, std::string dir)
     if (std::exchange(shown, done) == done) continue;
     const Inbox<bool> written(env.loop);
     offload(
-        env.workers, Lane::kControl, [dir] { return local::announce_headway(dir); }, written);
+        env.workers, Lane::kControl, [dir] { return announce_headway(dir); }, written);
     co_await written;
   }
 }
@@ -141,7 +140,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   Scope scope;
   const auto drain = [&] {
     if (std::exchange(leaving, true)) return;
-    local::announce_phase(config.dir, Phase::kDraining);
+    announce_phase(config.dir, HelperPhase::kDraining);
     helper.drain([&] { loop.stop(); });
     scope.spawn(show_headway(env, helper, config.dir));
   };
@@ -152,7 +151,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   scope.spawn(stop_when_refused(loop, helper));
   loop.run();
   if (const std::optional<Error> refusal = helper.refusal()) return fail(*refusal);
-  local::announce_phase(config.dir, Phase::kDrained);
+  announce_phase(config.dir, HelperPhase::kDrained);
   spdlog::info("drained; {} may be deleted", config.dir);
   // Nothing here is needed any more, so a thread that hangs on the disk or in the store is not waited for.
   std::thread([] {
@@ -176,13 +175,11 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   config.feed.seeds = pool.seeds;
   config.signing_key = derive_signing_key(pool.credentials.key);
   if (Result<> taken = take_identity(config); !taken) return taken;
-  config.failures =
-      std::max(FailureSetting{.failures = pool.failures}, local::remembered_failures(config.dir));
+  config.failures = std::max(FailureSetting{.failures = pool.failures}, remembered_failures(config.dir));
   // On the loop's thread, so that changes are written in order. A pool sees very few.
   config.on_failures = [dir = config.dir](FailureSetting setting) {
     spdlog::info("the pool is set to bear {} failures", setting.failures);
-    if (const Result<> kept = local::remember_failures(dir, setting); !kept)
-      spdlog::warn(kept.error().message);
+    if (const Result<> kept = remember_failures(dir, setting); !kept) spdlog::warn(kept.error().message);
   };
 
   LateStore store(pool);

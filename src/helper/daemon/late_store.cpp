@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/store/marks.hpp"
-#include "operator/admin/services.hpp"
+#include "helper/setup/services.hpp"
 
 namespace tp {
 

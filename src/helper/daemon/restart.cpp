@@ -9,14 +9,14 @@
 #include <filesystem>
 
 #include "common/base/spawn.hpp"
+#include "common/pool/folder_lock.hpp"
 #include "helper/daemon/stop_signals.hpp"
-#include "operator/local/process.hpp"
 
 namespace tp {
 
 void restart_process(std::string_view why) {
   spdlog::warn("{}; restarting", why);
-  std::vector<std::string> words = local::command_of(getpid());
+  std::vector<std::string> words = command_of(getpid());
   std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
 

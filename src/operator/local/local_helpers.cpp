@@ -6,7 +6,7 @@
 #include <csignal>
 
 #include "common/base/spawn.hpp"
-#include "operator/local/helper_folder.hpp"
+#include "helper/setup/helper_folder.hpp"
 #include "operator/local/launcher.hpp"
 #include "operator/local/local_etcd.hpp"
 #include "operator/local/process.hpp"
@@ -32,7 +32,8 @@ struct Goal {
 Standing advance_to_serving(const fs::path& home) {
   const FolderState state = inspect_helper_folder(home);
   if (!state.pid) return Standing::kStopped;
-  return state.phase != Phase::kStarting || is_paused(*state.pid) ? Standing::kArrived : Standing::kOnItsWay;
+  return state.phase != HelperPhase::kStarting || is_paused(*state.pid) ? Standing::kArrived
+                                                                        : Standing::kOnItsWay;
 }
 
 Standing advance_to_gone(const fs::path& home) {
@@ -42,7 +43,7 @@ Standing advance_to_gone(const fs::path& home) {
     return Standing::kArrived;
   }
   if (!state.pid) return Standing::kStopped;
-  if (state.phase == Phase::kServing) signal_holder(home, SIGTERM);
+  if (state.phase == HelperPhase::kServing) signal_holder(home, SIGTERM);
   if (is_paused(*state.pid)) signal_holder(home, SIGCONT);
   return Standing::kOnItsWay;
 }

@@ -6,12 +6,12 @@
 #include <algorithm>
 #include <csignal>
 
+#include "helper/setup/helper_folder.hpp"
 #include "operator/admin/admin_client.hpp"
 #include "operator/admin/change_failures.hpp"
 #include "operator/admin/seeds.hpp"
 #include "operator/admin/services.hpp"
 #include "operator/local/certificates.hpp"
-#include "operator/local/helper_folder.hpp"
 #include "operator/local/local_autoscaler.hpp"
 #include "operator/local/local_etcd.hpp"
 #include "operator/local/local_helpers.hpp"
@@ -128,7 +128,7 @@ ResizePlan plan_for(const PoolFolder& folder, int helpers) {
       continue;
     }
     present.insert(number);
-    if (state.pid && state.phase >= Phase::kDraining) leaving.insert(number);
+    if (state.pid && state.phase >= HelperPhase::kDraining) leaving.insert(number);
   }
   return plan_resize(present, leaving, helpers, least_size(failures_of(folder)));
 }

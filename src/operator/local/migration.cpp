@@ -1,8 +1,8 @@
 #include "operator/local/migration.hpp"
 
 #include "common/pool/private_file.hpp"
+#include "helper/setup/helper_folder.hpp"
 #include "operator/admin/services.hpp"
-#include "operator/local/helper_folder.hpp"
 #include "operator/local/local_pool.hpp"
 #include "operator/migrate/migrate.hpp"
 

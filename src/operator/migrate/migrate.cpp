@@ -2,6 +2,7 @@
 
 #include "helper/ledger/chain.hpp"
 #include "helper/ledger/left_runs.hpp"
+#include "helper/setup/old_votes.hpp"
 #include "operator/admin/services.hpp"
 #include "operator/migrate/old_journal.hpp"
 #include "operator/migrate/plan.hpp"

@@ -2,8 +2,8 @@
 
 #include "common/format/envelope.hpp"
 #include "common/net/event_loop.hpp"
-#include "helper/disk/segment_folder.hpp"
 #include "helper/disk/segment_journal.hpp"
+#include "helper/setup/old_votes.hpp"
 
 namespace tp::migrate {
 namespace {
@@ -12,37 +12,7 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kSegmentBytes = uint64_t{1} << 20;
 
-struct OldSegments {
-  std::optional<disk::SegmentFolder> folder;
-  std::vector<disk::Place> entries;  // In the order in which they were written.
-};
-
-Result<OldSegments> find_old_segments(const fs::path& helper) {
-  OldSegments found;
-  if (std::error_code absent; !fs::exists(helper / "votes", absent)) return found;
-  Result<disk::SegmentFolder> folder = disk::SegmentFolder::open(helper / "votes");
-  const Result<std::vector<disk::Salt>> segments = folder.and_then(&disk::SegmentFolder::list);
-  if (!segments) return fail(segments.error());
-  for (const disk::Salt segment : *segments) {
-    const Result<disk::SegmentFolder::Recovered> recovered = folder->recover(segment);
-    if (!recovered) return fail(recovered.error());
-    if (recovered->entries.empty()) continue;
-    const Result<Buffer> first = folder->read({recovered->entries.front(), segment});
-    if (!first) return fail(first.error());
-    if (!envelope_size(FileKind::kLedgerEntry, first->span())) continue;
-    for (const disk::FoundEntry& entry : recovered->entries) found.entries.push_back({entry, segment});
-  }
-  std::ranges::sort(found.entries, {},
-                    [](const disk::Place& at) { return std::pair(at.generation, at.offset); });
-  found.folder = std::move(*folder);
-  return found;
-}
-
 }  // namespace
-
-Result<bool> has_old_votes(const fs::path& folder) {
-  return find_old_segments(folder).map([](const OldSegments& found) { return !found.entries.empty(); });
-}
 
 Result<std::vector<OldPart>> read_old_votes(const fs::path& folder) {
   const Result<OldSegments> found = find_old_segments(folder);
@@ -55,16 +25,6 @@ Result<std::vector<OldPart>> read_old_votes(const fs::path& folder) {
     if (part) parts.push_back(std::move(*part));
   }
   return parts;
-}
-
-// The removal need not be durable: a segment that comes back only asks for the migration to be repeated.
-Result<> remove_old_votes(const fs::path& folder) {
-  return find_old_segments(folder).map([](const OldSegments& found) {
-    std::optional<disk::Salt> last;
-    for (const disk::Place& place : found.entries) {
-      if (std::exchange(last, place.segment) != place.segment) found.folder->remove(place.segment);
-    }
-  });
 }
 
 Result<> append_votes(const fs::path& folder, std::vector<Buffers> entries) {

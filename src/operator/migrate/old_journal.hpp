@@ -1,6 +1,5 @@
-// The journal of votes in a helper's folder. No helper starts on one that has an earlier release's entries,
-// and a journal never adds to a segment that it has recovered. So each segment is all old or all new. These
-// calls block, and fail with kConflict while a helper runs in the folder.
+// Reads an earlier release's votes from a helper's folder, and writes today's. These calls block, and fail
+// with kConflict while a helper runs in the folder.
 #pragma once
 
 #include <filesystem>
@@ -9,10 +8,8 @@
 
 namespace tp::migrate {
 
-Result<bool> has_old_votes(const std::filesystem::path& folder);
 // In the order in which they were written. Damaged ones are left out, as those releases did.
 Result<std::vector<OldPart>> read_old_votes(const std::filesystem::path& folder);
-Result<> remove_old_votes(const std::filesystem::path& folder);
 // Durably.
 Result<> append_votes(const std::filesystem::path& folder, std::vector<Buffers> entries);
 

@@ -15,9 +15,9 @@
 #include "common/protocol/admin.hpp"
 #include "common/protocol/failures.hpp"
 
-namespace tp::local {
+namespace tp {
 
-enum class Phase : uint8_t { kStarting, kServing, kDraining, kDrained };
+enum class HelperPhase : uint8_t { kStarting, kServing, kDraining, kDrained };
 
 // With mode 0700. One that is there, such as a mount point, keeps its mode: the journals' folders are
 // private.
@@ -30,7 +30,7 @@ Result<HelperId> claim_helper_folder(const std::filesystem::path& folder, const 
                                      const HelperId& fresh);
 
 // Not synced: losing kDrained only makes the folder be started and drained once more.
-void announce_phase(const std::filesystem::path& folder, Phase phase);
+void announce_phase(const std::filesystem::path& folder, HelperPhase phase);
 
 // False if the folder could not be written to.
 bool announce_headway(const std::filesystem::path& folder);
@@ -43,12 +43,12 @@ FailureSetting remembered_failures(const std::filesystem::path& folder);
 
 struct FolderState {
   std::optional<pid_t> pid;  // Of the helper that runs in it.
-  Phase phase = Phase::kStarting;
+  HelperPhase phase = HelperPhase::kStarting;
 
   // Nothing in the folder is needed any more.
-  [[nodiscard]] bool disposable() const { return !pid && phase == Phase::kDrained; }
+  [[nodiscard]] bool disposable() const { return !pid && phase == HelperPhase::kDrained; }
 };
 
 FolderState inspect_helper_folder(const std::filesystem::path& folder);
 
-}  // namespace tp::local
+}  // namespace tp

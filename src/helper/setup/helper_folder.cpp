@@ -1,22 +1,22 @@
-#include "operator/local/helper_folder.hpp"
+#include "helper/setup/helper_folder.hpp"
 
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 
+#include "common/pool/folder_lock.hpp"
 #include "common/pool/private_file.hpp"
-#include "operator/local/process.hpp"
-#include "operator/migrate/old_journal.hpp"
+#include "helper/setup/old_votes.hpp"
 
-namespace tp::local {
+namespace tp {
 namespace {
 
 namespace fs = std::filesystem;
 
 constexpr std::array<std::string_view, 4> kPhaseNames = {"starting", "serving", "draining", "drained"};
 
-std::string phase_line(Phase phase) {
+std::string phase_line(HelperPhase phase) {
   return fmt::format("{} {}\n", getpid(), kPhaseNames.at(static_cast<size_t>(phase)));
 }
 
@@ -25,8 +25,8 @@ FolderState read_phase(const fs::path& folder) {
   std::string name;
   std::ifstream(folder / "phase") >> pid >> name;
   const auto* const known = std::ranges::find(kPhaseNames, name);
-  return {pid,
-          known == kPhaseNames.end() ? Phase::kStarting : static_cast<Phase>(known - kPhaseNames.begin())};
+  return {pid, known == kPhaseNames.end() ? HelperPhase::kStarting
+                                          : static_cast<HelperPhase>(known - kPhaseNames.begin())};
 }
 
 Result<> check_id(const HelperId& id) {
@@ -54,8 +54,8 @@ Result<HelperId> settle_id(const fs::path& folder, const HelperId& wanted, const
 
 // A helper that has drained needs none of its votes.
 Result<> check_migrated(const fs::path& folder, bool has_drained) {
-  if (has_drained) return migrate::remove_old_votes(folder);
-  return migrate::has_old_votes(folder).and_then([&](bool is_old) -> Result<> {
+  if (has_drained) return remove_old_votes(folder);
+  return has_old_votes(folder).and_then([&](bool is_old) -> Result<> {
     if (!is_old) return {};
     return fail(Code::kConflict,
                 "a helper of an earlier release ended in {} without draining. With all helpers stopped, run "
@@ -79,17 +79,17 @@ Result<HelperId> claim_helper_folder(const fs::path& folder, const HelperId& wan
   for (const char* journal : {"records", "votes"}) {
     if (const Result<> made = make_private_folder(folder / journal); !made) return fail(made.error());
   }
-  const bool has_drained = read_phase(folder).phase == Phase::kDrained;
+  const bool has_drained = read_phase(folder).phase == HelperPhase::kDrained;
   if (const Result<> migrated = check_migrated(folder, has_drained); !migrated) return fail(migrated.error());
   if (!has_drained) {
-    announce_phase(folder, Phase::kStarting);
+    announce_phase(folder, HelperPhase::kStarting);
     return id;
   }
   // This one is synced. If "drained" came back after a power cut, a folder with blocks would be deleted.
-  return write_private_file(folder / "phase", phase_line(Phase::kStarting)).map([&] { return *id; });
+  return write_private_file(folder / "phase", phase_line(HelperPhase::kStarting)).map([&] { return *id; });
 }
 
-void announce_phase(const fs::path& folder, Phase phase) {
+void announce_phase(const fs::path& folder, HelperPhase phase) {
   // Overwritten in place, in one write: a rename over it would make ext4 flush it.
   std::ofstream(folder / "phase", std::ios::app).close();
   std::fstream(folder / "phase", std::ios::in | std::ios::out) << fmt::format("{:<32}", phase_line(phase));
@@ -120,7 +120,7 @@ FailureSetting remembered_failures(const fs::path& folder) {
 FolderState inspect_helper_folder(const fs::path& folder) {
   const std::optional<pid_t> holder = folder_holder(folder);
   const FolderState written = read_phase(folder);
-  return {holder, !holder || holder == written.pid ? written.phase : Phase::kStarting};
+  return {holder, !holder || holder == written.pid ? written.phase : HelperPhase::kStarting};
 }
 
-}  // namespace tp::local
+}  // namespace tp

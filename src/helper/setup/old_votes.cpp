@@ -1,0 +1,46 @@
+#include "helper/setup/old_votes.hpp"
+
+#include <algorithm>
+
+#include "common/format/envelope.hpp"
+
+namespace tp {
+
+namespace fs = std::filesystem;
+
+Result<OldSegments> find_old_segments(const fs::path& helper) {
+  OldSegments found;
+  if (std::error_code absent; !fs::exists(helper / "votes", absent)) return found;
+  Result<disk::SegmentFolder> folder = disk::SegmentFolder::open(helper / "votes");
+  const Result<std::vector<disk::Salt>> segments = folder.and_then(&disk::SegmentFolder::list);
+  if (!segments) return fail(segments.error());
+  for (const disk::Salt segment : *segments) {
+    const Result<disk::SegmentFolder::Recovered> recovered = folder->recover(segment);
+    if (!recovered) return fail(recovered.error());
+    if (recovered->entries.empty()) continue;
+    const Result<Buffer> first = folder->read({recovered->entries.front(), segment});
+    if (!first) return fail(first.error());
+    if (!envelope_size(FileKind::kLedgerEntry, first->span())) continue;
+    for (const disk::FoundEntry& entry : recovered->entries) found.entries.push_back({entry, segment});
+  }
+  std::ranges::sort(found.entries, {},
+                    [](const disk::Place& at) { return std::pair(at.generation, at.offset); });
+  found.folder = std::move(*folder);
+  return found;
+}
+
+Result<bool> has_old_votes(const fs::path& folder) {
+  return find_old_segments(folder).map([](const OldSegments& found) { return !found.entries.empty(); });
+}
+
+// The removal need not be durable: a segment that comes back only asks for the migration to be repeated.
+Result<> remove_old_votes(const fs::path& folder) {
+  return find_old_segments(folder).map([](const OldSegments& found) {
+    std::optional<disk::Salt> last;
+    for (const disk::Place& place : found.entries) {
+      if (std::exchange(last, place.segment) != place.segment) found.folder->remove(place.segment);
+    }
+  });
+}
+
+}  // namespace tp

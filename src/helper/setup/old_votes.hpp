@@ -1,0 +1,22 @@
+// The journal of votes in a helper's folder. No helper starts on one that has an earlier release's entries,
+// and a journal never adds to a segment that it has recovered. So each segment is all old or all new. These
+// calls block, and fail with kConflict while a helper runs in the folder.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "helper/disk/segment_folder.hpp"
+
+namespace tp {
+
+struct OldSegments {
+  std::optional<disk::SegmentFolder> folder;
+  std::vector<disk::Place> entries;  // In the order in which they were written.
+};
+
+Result<OldSegments> find_old_segments(const std::filesystem::path& helper);
+Result<bool> has_old_votes(const std::filesystem::path& folder);
+Result<> remove_old_votes(const std::filesystem::path& folder);
+
+}  // namespace tp
