@@ -46,6 +46,7 @@
 #define SEAL_TELLS_CHANGES 39
 #define UNPROVED_ARE_KEPT 40
 #define LOSER_STAYS_OUT 41
+#define SHARED_BINDS_ITS_OWN 42
 
 /* Bounds. Each proposer has one ballot and a digest of its own, and each driver has one round. */
 #ifndef RESIZES /* 1: the setting changes, so any epoch may bear one failure fewer. */
@@ -54,7 +55,7 @@
 #ifndef VACANCIES /* 0: every name has a member. */
 #define VACANCIES 1
 #endif
-#ifndef PROPOSERS
+#ifndef PROPOSERS /* A third has the second's batch, and so shares its ballot and its digest. */
 #define PROPOSERS 1
 #endif
 #ifndef DRIVERS
@@ -330,7 +331,9 @@ init {
     if :: names[0] = first_names(0) :: VACANCIES -> names[0] = with_vacancies(0) fi;
     for (i : 0 .. HELPERS - 1) { copy(0, i).standing = has(names[0], i) }
     for (i : 0 .. PROPOSERS - 1) { run proposer(i) }
+#if DRIVERS > 0
     for (i : 1 .. DRIVERS) { run driver(i) }
+#endif
     run world()
   }
 }

@@ -48,12 +48,13 @@ inline add_chosen() {
   forget_early()
 }
 
-#define BALLOT (keeps(UNIQUE_BALLOTS) -> me + 1 : 1)
+#define BATCH (me == 0 -> 1 : 2)
+#define BALLOT (keeps(UNIQUE_BALLOTS) -> BATCH : 1)
 #define quorum(e) (drops(BOTH_OF_TWO_VOTE) -> (size(names[e]) + 1) / 2 : majority(e))
 
 /* Proposer::try_once. Its Accept stays on the way for ever, as when another helper repeats a COMMIT. */
 proctype proposer(byte me) {
-  byte e, h, yes, highest, value = me + 1;
+  byte e, h, yes, highest, value = BATCH;
   do
   :: atomic {
        if :: yes == 0 -> pick(e, decided) :: else fi;
@@ -70,7 +71,8 @@ proctype proposer(byte me) {
        fi;
        h = 0;
        if
-       :: yes != 0 && size(yes) == quorum(e) -> yes = 0; highest = 0; break
+       :: yes != 0 && size(yes) == quorum(e) -> yes = 0; highest = 0;
+          PROPOSERS < 3 || me == 0 || value == BATCH || drops(SHARED_BINDS_ITS_OWN); break
        :: yes == 0 -> e = 0
        :: else
        fi
