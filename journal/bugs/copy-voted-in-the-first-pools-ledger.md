@@ -2,9 +2,15 @@
 
 `test_a_started_copy_of_a_running_pool_leaves_its_run_alone` failed once: `open` worked on the copy after one of its helpers had logged the conflict. That looked harmless, a helper whose copy of etcd was late. Sending at once on such a handle showed that it was not: 2 of 12 tries got SAVED.
 
-The copy's etcd has the hint of the run, with the first pool's addresses, and both have one key. So the copy's helpers staged a block, and the first pool's members voted for it. The copy found out what it was only in its handover, some time later.
+The copy's etcd has the hint of the run, with the first pool's addresses, and both have one key. So the copy's helpers staged a block, and the first pool's members voted for it, though no helper of theirs had it.
 
-An epoch names the pool that proposed it, and a copied folder has another name. A helper now asks nothing of an epoch with another name, unless a quorum of its members runs in its own pool. `open` waits for the handover, as it does for a parked ledger.
-The name alone would not do: where a pool's name changes one helper at a time, the last handover can bear the old name with new members, and nothing would move that ledger again.
+**The first fix judged on the wrong side.** A helper asked nothing of an epoch with another pool's name, unless its own etcd listed a quorum of the members. But the copy's etcd is a copy too, and lists them until its own helpers replace them.
+So a send was still SAVED while the copies of the members were starting. It was also SAVED by new helpers on a backup of a cluster's etcd, which have the first pool's very name and replace nobody.
 
-The test pauses the copy's etcd, which holds the window open. Before the change, both of its sends were SAVED.
+**Fix.** The members judge. Each request names its asker, and a member takes a vote, an end or a visit only from one that its own etcd has listed. The first pool's never lists a helper of the copy.
+"Has listed" and not "lists", so that sends go on while etcd is emptied. A helper that has only just joined tries again until two members have heard of it, and counts as a slow one meanwhile.
+`open` still waits for the handover of an epoch with another name, since that is what finds the conflict.
+
+**What is left.** Until the copied leases end, the copy's view has those helpers of the first pool that it has not replaced, and a rank may send through them, as it could with the first pool's file. SAVED then needs a holder that answers the first pool.
+
+**Tests.** Three in `tests/cli/test_pool_identity.py` hold the window open: by pausing the copy's etcd, by hanging its members' start, and with a backup. Each got SAVED before its fix.

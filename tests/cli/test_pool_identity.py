@@ -1,7 +1,9 @@
 """Two pools never acknowledge blocks of one run, and a pool keeps its runs when its name changes."""
 
 import contextlib
+import json
 import os
+import re
 import shutil
 import signal
 import time
@@ -10,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import tidepool
+from support.build import run_tidepool
 from support.cluster import Cluster
 from support.processes import pids_working_in, wait_until
 from support.small_run import EDGE, assert_published, field_at, open_run, save
@@ -125,6 +128,68 @@ def test_a_started_copy_saves_no_block_through_the_first_pool_s_ledger(make_pool
     save(run, 0, [2, 3])
     save(run, 1)
     assert_published(tmp_path / "store", [0, 1])
+
+
+@contextlib.contextmanager
+def starting(pool, helpers, slow):
+    """Runs `up`, in which the `slow` helpers hang on their disks. Gives a pool file that names another."""
+    shutil.rmtree(pool.dir / "logs")
+    logs = [pool.dir / "logs" / f"{name}.log" for name in helpers - slow]
+    with ThreadPoolExecutor() as threads, contextlib.ExitStack() as hanging:
+        for file in (pool.dir / "helpers" / name / "failures" for name in slow):
+            file.unlink(missing_ok=True)
+            os.mkfifo(file)
+            hanging.callback(os.close, os.open(file, os.O_RDWR))
+            hanging.callback(file.unlink)
+        up = threads.submit(pool.up, len(helpers))
+        wait_until(lambda: all(log.exists() and "serving as" in log.read_text() for log in logs), 60)
+        seeds = [re.search(r"serving as \S+ at (\S+),", log.read_text())[1] for log in logs]
+        early = pool.dir / "early.toml"
+        early.write_text(re.sub(r"seeds = \[[^]]*]", f"seeds = {seeds}", pool.file.read_text()))
+        yield early
+    up.result()
+
+
+def active_in(file):
+    helpers = json.loads(run_tidepool("status", file, "--json").stdout)["helpers"]
+    return {helper["id"] for helper in helpers if helper["state"] == "active"}
+
+
+def test_a_copy_saves_no_block_while_the_copies_of_the_members_are_starting(make_pool, tmp_path):
+    pool = make_pool(5, "--store", tmp_path / "store")
+    run = open_run(pool.file, run="r")
+    save(run, 0, [0, 1])
+    helpers, members = set(pool.helper_pids()), set(pool.ledger("jet"))
+    signal_all(pool, signal.SIGSTOP)
+    copy = copy_folder(pool, make_pool(0))
+    signal_all(pool, signal.SIGCONT)
+    with starting(copy, helpers, slow=members) as file:
+        # Its etcd still lists the first pool's members, but no block goes to them once their leases end.
+        wait_until(lambda: active_in(file) == helpers - members, 60, "the copied leases to end")
+        rival = open_run(file, run="r")
+        assert send_other_values(rival, 1) == tidepool.Outcome.BUSY
+    ends_in_conflict(rival, 1)
+    save(run, 0, [2, 3])
+    save(run, 1)
+    assert_published(tmp_path / "store", [0, 1])
+
+
+def test_a_pool_on_a_copy_of_etcd_saves_no_block(tmp_path):
+    """It has the first pool's name, and never replaces the members that its etcd lists."""
+    with (contextlib.closing(Cluster(tmp_path / "first")) as first,
+          contextlib.closing(Cluster(tmp_path / "second", copy_of=first)) as second):
+        first.start("s1", "a", "b")
+        run = open_run(first.file, run="r")
+        save(run, 0, [0, 1])
+        second.restore_etcd(first.back_up())
+        second.start("s2", "s3")
+        wait_until(lambda: active_in(second.file) == {"s2", "s3"}, 60, "the copied leases to end")
+        rival = open_run(second.file, run="r")
+        assert send_other_values(rival, 1) == tidepool.Outcome.BUSY
+        second.kill()
+        save(run, 0, [2, 3])
+        save(run, 1)
+        assert_published(first.store, [0, 1])
 
 
 def test_a_writer_whose_run_has_gone_to_another_pool_gets_a_conflict(pools):

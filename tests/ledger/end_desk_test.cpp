@@ -24,9 +24,13 @@ class EndDeskTest : public ::testing::Test {
                    .ledger = {.number = 1, .kind = EpochKind::kOpen, .id = config}};
     for (size_t i = 0; i < kEndingMembers; ++i)
       entry.ledger.members.push_back(peers.emplace_back(world, i).node.self);
+    std::vector<KvChange> pool{{keys::run(run), serialize(entry)}};
+    for (const Identity& member : entry.ledger.members)
+      pool.push_back({keys::helper(member.id),
+                      serialize(HelperEntry{.identity = member, .wire_version = kWireVersion})});
     for (size_t i = 0; i < kEndingMembers; ++i) {
       Node& node = peers[i].node;
-      node.directory.apply({.reset = true, .revision = 1, .changes = {{keys::run(run), serialize(entry)}}});
+      node.directory.apply({.reset = true, .revision = 1, .changes = pool});
       const LedgerPart part{.run = run, .epoch = entry.ledger, .window = 4};
       send(i, Install{node.self.incarnation, part, {}, node.self.incarnation});
     }
@@ -41,7 +45,10 @@ class EndDeskTest : public ::testing::Test {
     world.scheduler.run_for(20ms);
   }
 
-  [[nodiscard]] MemberRef name(size_t number) const { return {run, config, peers[number].node.self.id}; }
+  [[nodiscard]] MemberRef name(size_t number) const {
+    const Identity& self = peers[number].node.self;
+    return {run, config, self.id, self.incarnation};
+  }
   [[nodiscard]] const Member& member(size_t number) const { return *peers[number].members.find(run, config); }
   void propose(size_t to, StepIndex last) { send(to, EndRun{name(to), last}); }
   void vote(size_t to, StepIndex step) { send(to, Accept{name(to), step, {{step, 0, ballot, digest}}}); }

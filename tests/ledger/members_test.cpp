@@ -99,6 +99,19 @@ TEST_F(MembersTest, ALedgerFromTheDiskIsNotIdleAtOnce) {
   EXPECT_GE(members.find(run, epoch(1).id)->notes().wanted, restarted);
 }
 
+TEST_F(MembersTest, VotesOnlyForAHelperThatItsEtcdHasListed) {
+  const HelperEntry other{.identity = {"other", Incarnation{2}}, .wire_version = kWireVersion};
+  const Accept vote{{run, epoch(1).id, self.id, other.identity.incarnation}, 0, {{.ballot = {1}}}};
+  ASSERT_TRUE(ask(install(1)));
+  EXPECT_NE(ask(vote)->verdict, Verdict::kYes);
+  EXPECT_FALSE(members.find(run, epoch(1).id)->acceptor().has_votes());
+
+  node.directory.apply(
+      {.reset = true, .revision = 1, .changes = {{keys::helper("other"), serialize(other)}}});
+  node.directory.apply({.reset = true, .revision = 1});  // Sends go on while etcd is emptied.
+  EXPECT_EQ(ask(vote)->verdict, Verdict::kYes);
+}
+
 TEST_F(MembersTest, TakesNoPartInAHandoverOfAnotherEtcd) {
   const Incarnation stranger{2};
   Install foreign = install(1);
@@ -115,7 +128,7 @@ TEST_F(MembersTest, ARetiredCopyForwardsThoughEtcdHasNoRun) {
   EXPECT_EQ(ask(Decided{self.id, run, epoch(3), self.incarnation}), true);
   EXPECT_EQ(members.size(), 0);
   EXPECT_EQ(ask(seal(1, self.incarnation))->newest->number, 3);
-  EXPECT_EQ(ask(Prepare{{run, epoch(1).id, self.id}})->newest->number, 3);
+  EXPECT_EQ(ask(Prepare{{run, epoch(1).id, self.id, self.incarnation}})->newest->number, 3);
 }
 
 TEST_F(MembersTest, AnInstallThatComesAgainRevivesNothing) {

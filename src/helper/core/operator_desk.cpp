@@ -3,6 +3,7 @@
 #include "common/async/heartbeat.hpp"
 #include "common/store/results.hpp"
 #include "helper/core/left_listing.hpp"
+#include "helper/ledger/ask_members.hpp"
 #include "helper/ledger/chain.hpp"
 #include "helper/ledger/look_up.hpp"
 #include "helper/ledger/placement.hpp"
@@ -194,18 +195,11 @@ Task<Result<RunStatus>> OperatorDesk::read_ledger(RunRef run) {
 }
 
 Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {
-  const Inbox<Answer<LedgerState>> answers(node_.loop);
-  size_t awaited = 0;
-  for (const Identity& member : run->ledger.members) {
-    const ReadLedger request{.to = {run->declaration.id, run->ledger.id, member.id},
-                             .most_steps = kStepsShown + 1};
-    const HelperEntry* now = node_.directory.helper(member.id);
-    if (now == nullptr) continue;
-    node_.ask(now->identity.address, request, kPatience, answers);
-    ++awaited;
-  }
+  const ReadLedger request{.most_steps = kStepsShown + 1};
+  const auto answers =
+      ask_members(node_, run->declaration.id, run->ledger, request, kPatience, MembersAt::kListed);
   MemberStates states;
-  for (; awaited > 0; --awaited) {
+  for (size_t awaited = run->ledger.members.size(); awaited > 0; --awaited) {
     Answer<LedgerState> answer = co_await answers;
     if (answer.result && answer.result->standing != Standing::kWiped)
       states.emplace_back(std::move(*answer.result));

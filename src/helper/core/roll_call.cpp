@@ -1,5 +1,6 @@
 #include "helper/core/roll_call.hpp"
 
+#include "helper/ledger/ask_members.hpp"
 #include "helper/ledger/rules.hpp"
 
 namespace tp {
@@ -76,11 +77,7 @@ RunProgress merge(const std::vector<RunProgress>& answers, size_t quorum) {
 // In case etcd's hint is behind.
 Task<> ask_for_successor(Node& node, RunRef run) {
   const RunId& id = run->declaration.id;
-  const Inbox<Answer<LedgerState>> answers(node.loop);
-  for (const Identity& member : run->ledger.members) {
-    const ReadLedger request{.to = {id, run->ledger.id, member.id}, .most_steps = 0};
-    node.ask(member.address, request, kWaitForNews, answers);
-  }
+  const auto answers = ask_members(node, id, run->ledger, ReadLedger{.most_steps = 0}, kWaitForNews);
   for (size_t awaited = run->ledger.members.size(); awaited > 0; --awaited) {
     const Answer<LedgerState> answer = co_await answers;
     if (answer.result && answer.result->newest) node.directory.learn(id, *answer.result->newest);
@@ -96,7 +93,7 @@ RollCall::RollCall(Node& node, Members& members) : node_(node), members_(members
 
 void RollCall::answer(const Survey& survey, const Caller& caller) {
   const RunRef run = node_.directory.run(survey.to.run);
-  const std::shared_ptr<Member> member = members_.find(survey.to.run, survey.to.config);
+  const std::shared_ptr<Member> member = members_.to_change(survey.to);
   // A sealed member may have a successor that has saved more.
   if (!run || !member || member->acceptor().sealed() || survey.from > kMaxSteps)
     return caller.refuse({Code::kUnavailable, kHandedOver});
@@ -113,7 +110,7 @@ void RollCall::answer(const Survey& survey, const Caller& caller) {
 Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
   if (RunRef newest = node_.directory.run(run->declaration.id)) run = std::move(newest);
   std::vector<Identity> members = run->ledger.members;
-  survey.to = {run->declaration.id, run->ledger.id, {}};
+  survey.to = {run->declaration.id, run->ledger.id, {}, node_.self.incarnation};
   const size_t quorum = run->ledger.quorum();
   Roll roll;
   for (int round = 0; round < kMostRounds; ++round) {
@@ -146,7 +143,10 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
 
 Task<std::vector<RunProgress>> RollCall::ask(std::vector<Identity>& members, size_t quorum, Survey survey) {
   const Inbox<Answer<RunProgress>> inbox(node_.loop);
-  for (size_t i = 0; i < members.size(); ++i) node_.ask(members[i].address, survey, kPatience, inbox, i);
+  for (size_t i = 0; i < members.size(); ++i) {
+    survey.to.member = members[i].id;
+    node_.ask(members[i].address, survey, kPatience, inbox, i);
+  }
   std::map<size_t, RunProgress> heard;
   Instant deadline = Instant::max();
   for (size_t awaited = members.size(); awaited > 0; --awaited) {

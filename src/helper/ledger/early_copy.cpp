@@ -1,5 +1,7 @@
 #include "helper/ledger/early_copy.hpp"
 
+#include "helper/ledger/ask_members.hpp"
+
 namespace tp {
 namespace {
 
@@ -15,7 +17,7 @@ Task<std::optional<MemberStates>> read_voters(Node& node, RunRef run, std::set<s
     const HelperEntry* now = node.directory.helper(epoch.members[i].id);
     if (now == nullptr || now->state == HelperState::kLost) continue;
     const ReadLedger request{
-        .to = {run->declaration.id, epoch.id, epoch.members[i].id}, .most_steps = 0, .to_copy = page};
+        .to = member_ref(node, run->declaration.id, epoch, i), .most_steps = 0, .to_copy = page};
     node.ask(now->identity.address, request, patience, answers, i);
     ++awaited;
   }

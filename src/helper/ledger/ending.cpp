@@ -1,5 +1,7 @@
 #include "helper/ledger/ending.hpp"
 
+#include "helper/ledger/ask_members.hpp"
+
 namespace tp {
 namespace {
 
@@ -9,12 +11,8 @@ constexpr Duration kProposalTime = 300ms;  // A commit that a proposal holds up 
 constexpr int kMostEndingRounds = 5;       // Three will do, unless a rival comes between.
 
 // The last members are waited for only if a quorum leaves the matter in dispute.
-Task<std::vector<EndState>> ask_members(Node& node, RunRef run, EndRun request, StepIndex wish) {
-  const Inbox<Answer<EndState>> inbox(node.loop);
-  for (const Identity& member : run->ledger.members) {
-    request.to = {run->declaration.id, run->ledger.id, member.id};
-    node.ask(member.address, request, kEndingPatience, inbox);
-  }
+Task<std::vector<EndState>> ask_for_end(Node& node, RunRef run, EndRun request, StepIndex wish) {
+  const auto inbox = ask_members(node, run->declaration.id, run->ledger, request, kEndingPatience);
   std::vector<EndState> answers;
   Instant deadline = Instant::max();
   for (size_t awaited = run->ledger.members.size(); awaited > 0; --awaited) {
@@ -34,7 +32,7 @@ Task<Result<EndState>> agree_on_end(Node& node, RunRef run, StepIndex wish) {
   using Kind = EndMove::Kind;
   EndRun request;
   for (int round = 0; round < kMostEndingRounds; ++round) {
-    const std::vector<EndState> answers = co_await ask_members(node, run, request, wish);
+    const std::vector<EndState> answers = co_await ask_for_end(node, run, request, wish);
     if (answers.size() < run->ledger.quorum()) break;
     const EndMove move = next_for_end(answers, wish, run->ledger.quorum());
     if (move.kind == Kind::kEnded) co_return EndState{.last = move.step};
@@ -52,7 +50,7 @@ EndDesk::EndDesk(Node& node, Members& members, std::function<void(const RunId&)>
 }
 
 void EndDesk::answer(const EndRun& request, const Caller& caller) {
-  const std::shared_ptr<Member> member = members_.addressed(request.to);
+  const std::shared_ptr<Member> member = members_.to_change(request.to);
   if (!member || member->acceptor().sealed())
     return caller.refuse({Code::kUnavailable, "the run's ledger is being handed over"});
   if (request.last && request.is_chosen) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "helper/ledger/ask_members.hpp"
 #include "helper/ledger/bequest.hpp"
 #include "helper/ledger/chain.hpp"
 #include "helper/ledger/placement.hpp"
@@ -19,7 +20,7 @@ Task<std::vector<Identity>> find_strangers(Node& node, RunId run, Epoch epoch) {
                 [&](const Identity& member) { return node.directory.helper(member.incarnation) != nullptr; });
   const Inbox<Answer<LedgerState>> answers(node.loop);
   const auto ask = [&](size_t i) {
-    const ReadLedger request{.to = {run, epoch.id, epoch.members[i].id}, .most_steps = 0};
+    const ReadLedger request{.to = member_ref(node, run, epoch, i), .most_steps = 0};
     node.ask(epoch.members[i].address, request, kStrangerPatience, answers, i);
   };
   for (size_t i = 0; i < epoch.members.size(); ++i) ask(i);
@@ -110,19 +111,13 @@ Task<Result<>> disown(Node& node, RunId run, Error why) {
 // True if the restarted members of a removed run have its votes, so that they can yet park it aside.
 Task<bool> has_its_votes(Node& node, RunRef run) {
   const Epoch& epoch = run->ledger;
-  const Inbox<Answer<LedgerState>> answers(node.loop);
-  size_t awaited = 0;
-  for (const Identity& member : epoch.members) {
-    const HelperEntry* now = node.directory.helper(member.id);
-    if (now == nullptr || now->state == HelperState::kLost) continue;
-    const ReadLedger request{.to = {run->declaration.id, epoch.id, member.id}, .most_steps = 0};
-    node.ask(now->identity.address, request, kOtherEtcdPatience, answers);
-    ++awaited;
-  }
+  const auto answers = ask_members(node, run->declaration.id, epoch, ReadLedger{.most_steps = 0},
+                                   kOtherEtcdPatience, MembersAt::kListed);
   size_t holding = 0;
-  size_t lacking = epoch.members.size() - awaited;
-  for (; awaited > 0; --awaited) {
+  size_t lacking = 0;
+  for (size_t awaited = epoch.members.size(); awaited > 0; --awaited) {
     const Answer<LedgerState> answer = co_await answers;
+    if (!answer.result && answer.result.error().code == Code::kNotFound) ++lacking;
     if (answer.result) ++(answer.result->standing == Standing::kWiped ? lacking : holding);
   }
   co_return holding > 0 && lacking <= epoch.failures;

@@ -14,8 +14,8 @@ struct HasOtherEtcd {
 };
 Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller);
 
-// True if the epoch was made under another name of the pool, and has no quorum here. This may be a copy of a
-// pool's folder, in whose original those members still vote. So nothing is asked of them.
+// True if the epoch was made under another name of the pool, and has no quorum here. Only its handover shows
+// whether this is a copy of a pool's folder, in whose original those members still vote.
 bool is_inherited(const Node& node, const Epoch& epoch);
 
 // On success the directory has the run, in an epoch that is no earlier than the store's. kConflict if another

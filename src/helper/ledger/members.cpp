@@ -120,6 +120,12 @@ std::shared_ptr<Member> Members::addressed(const MemberRef& to) const {
   return to.member == node_.self.id ? find(to.run, to.config) : nullptr;
 }
 
+// A copy of this pool has its key, and its etcd may list these members. But no block of its is held here.
+std::shared_ptr<Member> Members::to_change(const MemberRef& to) const {
+  const bool is_of_this_pool = to.asker == node_.self.incarnation || node_.directory.has_listed(to.asker);
+  return is_of_this_pool ? addressed(to) : nullptr;
+}
+
 size_t Members::size() const {
   return std::ranges::count_if(members_, [](const auto& item) { return item.second->holds_votes(); });
 }

@@ -20,6 +20,8 @@ class Members {
   [[nodiscard]] std::shared_ptr<Member> find(const RunId& run, ConfigId config) const;
   // Null too if the request is for another helper, or the copy has yet to be read back.
   [[nodiscard]] std::shared_ptr<Member> addressed(const MemberRef& to) const;
+  // For a request that would change the copy. Null too if this helper's etcd has never listed the asker.
+  [[nodiscard]] std::shared_ptr<Member> to_change(const MemberRef& to) const;
   [[nodiscard]] size_t size() const;
   [[nodiscard]] bool disk_failing() const { return disk_watch_.fails(); }
   // Then its votes may be in memory alone. A later copy is trusted, or two such helpers would pass a ledger

@@ -7,7 +7,7 @@ namespace tp {
 
 // No proposer knows of an epoch that is not decided.
 std::shared_ptr<Member> Members::voter(const MemberRef& to) {
-  std::shared_ptr<Member> member = addressed(to);
+  std::shared_ptr<Member> member = to_change(to);
   if (!member || member->epoch().closed()) return nullptr;
   if (!member->life().is_decided()) learn(to.run, member->epoch());
   want(*member);

@@ -25,7 +25,8 @@ struct MemberRef {
   RunId run;
   ConfigId config{};
   HelperId member;
-  MSGPACK_DEFINE(run, config, member)
+  Incarnation asker{};
+  MSGPACK_DEFINE(run, config, member, asker)
 };
 
 // On a whole batch.

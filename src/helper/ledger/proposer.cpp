@@ -4,8 +4,8 @@
 
 #include "common/format/seats.hpp"
 #include "common/protocol/tuning.hpp"
+#include "helper/ledger/ask_members.hpp"
 #include "helper/ledger/chain.hpp"
-#include "helper/ledger/look_up.hpp"
 
 namespace tp {
 namespace {
@@ -58,8 +58,6 @@ Task<Decisions> Proposer::propose(StepName step, std::vector<Proposal> proposals
     const Epoch config = newest_config(batch.step.run);
     if (attempt > 0 && node_.loop.now() >= deadline) {
       batch.settle_all(fail(batch.cause));
-    } else if (is_inherited(node_, config)) {
-      batch.cause.message = "the run's ledger is being handed over";
     } else if (config.kind == EpochKind::kClosing) {
       co_await look_up_closing(batch, config);
     } else if (!config.parked()) {
@@ -94,7 +92,7 @@ Ballot Proposer::next_ballot(const Batch& batch) {
 
 // Gives a binding to each proposal that lacks one, if a quorum promises.
 Task<> Proposer::prepare(Batch& batch, Epoch config) {
-  Prepare request{{batch.step.run, config.id, {}}, batch.step.step, {}, next_ballot(batch)};
+  Prepare request{{}, batch.step.step, {}, next_ballot(batch)};
   const bool is_shared = batch.hash.has_value();
   for (auto& [slot, open] : batch.open) {
     std::optional<Binding>& binding = open.proposal.binding;
@@ -160,7 +158,7 @@ Task<> Proposer::refuse_later_numbers(Batch& batch, SeatNumber lowest, std::vect
 
 // Uses up every binding.
 Task<> Proposer::accept(Batch& batch, Epoch config) {
-  Accept request{{batch.step.run, config.id, {}}, batch.step.step, {}};
+  Accept request{{}, batch.step.step, {}};
   std::vector<Slot> slots;
   for (auto& [slot, open] : batch.open) {
     const std::optional<Binding> binding = std::exchange(open.proposal.binding, std::nullopt);
@@ -192,11 +190,7 @@ Task<> Proposer::look_up_closed(Batch& batch, uint64_t snapshot) {
 Task<> Proposer::look_up_closing(Batch& batch, Epoch epoch) {
   ReadLedger request{.only = SomeBlocks{batch.step.step}};
   for (const auto& [slot, open] : batch.open) request.only->slots.push_back(slot);
-  const Inbox<Answer<LedgerState>> answers(node_.loop);
-  for (const Identity& member : epoch.members) {
-    request.to = {batch.step.run, epoch.id, member.id};
-    node_.ask(member.address, request, kMostLate, answers);
-  }
+  const auto answers = ask_members(node_, batch.step.run, epoch, std::move(request), kMostLate);
   for (size_t awaited = epoch.members.size(); awaited > 0; --awaited) {
     const Answer<LedgerState> answer = co_await answers;
     if (!answer.result) continue;
@@ -213,12 +207,8 @@ Task<> Proposer::look_up_closing(Batch& batch, Epoch epoch) {
 // batch or none of it.
 template <class Request>
 Task<> Proposer::poll(Batch& batch, const Epoch& config, Request request, const std::vector<Slot>& slots) {
-  const Inbox<Answer<VoteReply>> answers(node_.loop);
   const Duration patience = std::max<Duration>(batch.deadline - node_.loop.now(), kQueueSlack);
-  for (const Identity& member : config.members) {
-    request.to.member = member.id;
-    node_.ask(member.address, request, patience, answers);
-  }
+  const auto answers = ask_members(node_, batch.step.run, config, std::move(request), patience);
   for (const Slot slot : slots) {
     Open& open = batch.open.at(slot);
     open.yes = 0;
