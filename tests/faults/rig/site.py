@@ -46,7 +46,8 @@ class Site(LocalPool):
         """Returns the new helpers."""
         hosts = range(len(self.members) + 1, len(self.members) + 1 + count)
         added = [Helper(self.dir, self.network, host,
-                        ["--domain", f"d{(host - 1) // self._helpers_per_domain}", *self._options], self._named)
+                        ["--domain", f"d{(host - 1) // self._helpers_per_domain}", *self._options],
+                        self._named)
                  for host in hosts]
         self.members.update({helper.id: helper for helper in added})
         for helper in added:
