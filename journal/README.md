@@ -17,6 +17,7 @@ Plain bugs are not listed. They are in [bugs/](bugs), or among this folder's oth
 - [Writing whole steps](writing-whole-steps.md)
 - [Integers, vectors, static fields and stretched axes](field-kinds.md)
 - [Five axes, booleans, complex values, narrowed doubles and nodal boxes](kinds-of-value.md)
+- [Counting a shared node once](shared-nodes-counted-once.md)
 - [Failing a compiled program that lost a block](exit-status.md)
 - [Default runs, and telling a writer that nothing will be published](telling-writers.md). **Partly superseded** by [seats-and-facts](seats-and-facts.md): judging a gap.
 - [Seats, and failing only on facts](seats-and-facts.md)

@@ -69,13 +69,3 @@ def test_a_removed_run_s_handle_cannot_send_to_its_namesake(shared_pool):
             save(sim, 1, "u", 0, (0,), BLOCK)
         with pytest.raises(tidepool.Closed, match="has been removed from the store"):
             client.close()
-
-
-@known("a writer cannot know which of its faces have a neighbour")
-def test_a_refined_level_counts_a_shared_node_once(shared_pool):
-    with tidepool.connect(shared_pool.file) as client:
-        with client.open("nodes", writer=0, writers=1).step(0) as step:
-            for start in 1, 3:
-                step.put("e", np.ones(3), (start,), (9,), level=1, nodal=True)
-    if published(shared_pool, "nodes", 0).analysis["e"]["count"] != 5:
-        raise Shown

@@ -7,6 +7,7 @@
 #include "common/analysis/partial.hpp"
 #include "common/analysis/pictures/pictures.hpp"
 #include "common/analysis/plugins/plugins.hpp"
+#include "common/analysis/recount.hpp"
 #include "common/analysis/share_reader.hpp"
 #include "common/codec/levels.hpp"
 
@@ -21,8 +22,9 @@ struct Wanted {
   std::function<std::unique_ptr<Reducer>()> reducer;
 };
 
-// Analyses know only plain floats. They see integers and cells with components as find_levels() does.
-bool needs_levels(const FieldSpec& field) { return field.dtype > Dtype::kFloat64; }
+// All analyses but the recount know only plain floats. They see integers and cells with components as
+// find_levels() does. A field that is recounted has no other.
+bool needs_levels(const FieldSpec& field) { return field.dtype > Dtype::kFloat64 && !shares_faces(field); }
 
 std::vector<Wanted> wanted_by(FieldSpec field, const Stats& all, const AnalysisOptions& options) {
   Stats stats = all.levels();
@@ -154,6 +156,7 @@ std::vector<FieldSpec> passes_over(const FieldSpec& field) {
 }
 
 void FieldAnalysis::add(FieldAnalysis pass) {
+  if (pass.recount) recount = std::move(pass.recount);
   Json both = json.empty() ? Json::object() : Json::parse(json);
   both.update(Json::parse(pass.json), /*merge_objects=*/true);
   json = both.dump();
@@ -168,6 +171,7 @@ Result<std::string> map_share(Store& store, const AnalysisShare& share, const An
   for (const auto& wanted : analysis::wanted_by(share.field, share.stats, options)) {
     mappers.emplace_back(wanted.mapper());
   }
+  if (shares_faces(share.field)) mappers.emplace_back(analysis::recount_mapper(share));
   return analysis::map_blocks(store, share, mappers, *progress)
       .and_then([&] { return analysis::finish_mapping(share, mappers); })
       .map([](const analysis::Partial& partial) { return serialize(partial); });
@@ -176,8 +180,11 @@ Result<std::string> map_share(Store& store, const AnalysisShare& share, const An
 class AnalysisMerger::State {
  public:
   State(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options)
-      : step_cells_((stats.count + stats.nan_count + stats.inf_count + stats.fill_count) /
-                    stats.components()) {
+      : step_cells_(cells_counted(stats)) {
+    if (shares_faces(field)) {
+      places_.push_back({"recount"});
+      reducers_.emplace_back(analysis::recount_reducer(field.dtype, recount_));
+    }
     for (const auto& wanted : analysis::wanted_by(field, stats, options)) {
       places_.push_back(wanted.place);
       reducers_.emplace_back(wanted.reducer());
@@ -216,6 +223,7 @@ class AnalysisMerger::State {
       *entry = {{"status", report ? "ok" : "failed"}};
       entry->update(report ? *report : Json{{"error", report.error().message}});
     }
+    result.recount = std::move(recount_);
     // A plug-in's message may hold any bytes.
     result.json = json.dump(-1, ' ', false, Json::error_handler_t::replace);
     return result;
@@ -228,6 +236,7 @@ class AnalysisMerger::State {
     return fail(Code::kCorrupt, "the shares held {} cells, but the step has {}", merged_cells_, step_cells_);
   }
 
+  std::optional<Stats> recount_;
   std::vector<std::vector<std::string>> places_;
   std::vector<Attempt<analysis::Reducer>> reducers_;
   uint64_t step_cells_;

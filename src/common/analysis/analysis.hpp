@@ -1,12 +1,13 @@
-// Analyses of a whole field: features, pictures and plug-ins. They see decoded values. The assembler splits a
-// field's blocks into shares, helpers map the shares, and the assembler merges what they return.
-// The result does not depend on how the blocks were shared out. These calls block.
+// Analyses of a whole field: features, pictures, plug-ins and the recount of shared nodes. They see decoded
+// values. The assembler splits a field's blocks into shares, helpers map the shares, and the assembler merges
+// what they return. The result does not depend on how the blocks were shared out. These calls block.
 #pragma once
 
 #include <atomic>
 #include <mutex>
 
 #include "common/format/manifest.hpp"
+#include "common/format/nodal.hpp"
 #include "common/store/store.hpp"
 
 namespace tp {
@@ -18,7 +19,7 @@ struct AnalysisOptions {
 };
 
 inline bool wants_analysis(const FieldSpec& field) {
-  return field.features_above || field.pictures || !field.plugins.empty();
+  return field.features_above || field.pictures || !field.plugins.empty() || shares_faces(field);
 }
 
 // The field once for each pass over its blocks: one for features and pictures, and one for each plug-in, so
@@ -31,7 +32,10 @@ struct AnalysisShare {
   std::vector<std::string> keys;  // Store keys, which StoredBlock::file indexes.
   std::vector<StoredBlock> blocks;
   bool is_last_try = false;  // An interruption is then recorded, since the analysis may be causing it.
-  MSGPACK_DEFINE(field, stats, keys, blocks, is_last_try)
+  // If boxes share faces, `blocks` are in the order of their starts. These are of later shares, and may meet
+  // them.
+  std::vector<Box> later_boxes;
+  MSGPACK_DEFINE(field, stats, keys, blocks, is_last_try, later_boxes)
 };
 
 // No share's partial result is larger.
@@ -54,6 +58,7 @@ struct FieldAnalysis {
   std::string json;                                         // For FieldResult::analysis_json.
   std::vector<std::pair<std::string, Buffer>> attachments;  // Name and contents.
   std::optional<Error> interruption;                        // The JSON has it as a failure.
+  std::optional<Stats> recount;
 
   // Takes in the result of another pass.
   void add(FieldAnalysis pass);

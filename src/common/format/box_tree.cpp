@@ -54,7 +54,14 @@ BoxTree::BoxTree(std::vector<Item> items) : items_(std::move(items)) {
 }
 
 const BoxTree::Item* BoxTree::find_overlap(const Item& item) const {
-  return items_.empty() ? nullptr : search(0, items_, item);
+  return search(0, items_, item.box, [&](const Item& other) { return other.id != item.id; });
+}
+
+void BoxTree::for_each_meeting(const Box& box, const std::function<void(const Item&)>& visit) const {
+  search(0, items_, box, [&](const Item& item) {
+    visit(item);
+    return false;
+  });
 }
 
 void BoxTree::build(size_t node, std::span<Item> items) {
@@ -76,16 +83,18 @@ void BoxTree::build(size_t node, std::span<Item> items) {
   build(2 * node + 2, items.subspan(half));
 }
 
-const BoxTree::Item* BoxTree::search(size_t node, std::span<const Item> items, const Item& item) const {
-  if (!meet(bounds_[node], item.box)) return nullptr;
+template <class Test>
+const BoxTree::Item* BoxTree::search(size_t node, std::span<const Item> items, const Box& box,
+                                     const Test& is_sought) const {
+  if (items.empty() || !meet(bounds_[node], box)) return nullptr;
   if (items.size() <= kLeafItems) {
     const auto found = std::ranges::find_if(
-        items, [&](const Item& other) { return other.id != item.id && meet(other.box, item.box); });
+        items, [&](const Item& other) { return meet(other.box, box) && is_sought(other); });
     return found == items.end() ? nullptr : &*found;
   }
   const size_t half = items.size() / 2;
-  const Item* found = search(2 * node + 1, items.first(half), item);
-  return found != nullptr ? found : search(2 * node + 2, items.subspan(half), item);
+  const Item* found = search(2 * node + 1, items.first(half), box, is_sought);
+  return found != nullptr ? found : search(2 * node + 2, items.subspan(half), box, is_sought);
 }
 
 }  // namespace tp

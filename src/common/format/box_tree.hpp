@@ -1,6 +1,7 @@
 // A bounding-volume tree, to ask which of many boxes another one meets.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "common/base/box.hpp"
@@ -20,10 +21,13 @@ class BoxTree {
   [[nodiscard]] const std::vector<Item>& items() const { return items_; }
   // Some item with another id that shares a cell with this one, or null.
   [[nodiscard]] const Item* find_overlap(const Item& item) const;
+  void for_each_meeting(const Box& box, const std::function<void(const Item&)>& visit) const;
 
  private:
   void build(size_t node, std::span<Item> items);
-  [[nodiscard]] const Item* search(size_t node, std::span<const Item> items, const Item& item) const;
+  // The first of those that meet the box for which `is_sought` is true.
+  template <class Test>
+  const Item* search(size_t node, std::span<const Item> items, const Box& box, const Test& is_sought) const;
 
   std::vector<Item> items_;
   std::vector<Box> bounds_;  // The children of node n are 2n + 1 and 2n + 2, each with half of its items.

@@ -74,7 +74,9 @@ Result<> check_result(const Manifest& manifest, const FieldSpec& field, const Fi
     }
     cells += block.box.cells();
   }
-  if (!std::isfinite(result.error) || result.error < 0 || !stats_fit(result.stats, field.dtype, cells)) {
+  const std::optional<Stats>& recount = result.recount;
+  if (!std::isfinite(result.error) || result.error < 0 || !stats_fit(result.stats, field.dtype, cells) ||
+      (recount && !stats_fit(*recount, field.dtype, std::min(cells, cells_counted(*recount))))) {
     return fail(Code::kCorrupt, "field '{}' has impossible statistics", field.name);
   }
   for (const Attachment& attachment : result.attachments) {

@@ -35,7 +35,13 @@ struct FieldResult {
   double error = 0;           // The largest RecordHeader::error among the blocks.
   std::string analysis_json;  // An object with the whole-step analyses by name, or empty.
   std::vector<Attachment> attachments;
-  MSGPACK_DEFINE(field, blocks, stats, error, analysis_json, attachments)
+  std::optional<Stats> recount;  // If blocks share faces: of the decoded values, with each node once.
+
+  static auto members(auto& r) {
+    return std::tie(r.field, r.blocks, r.stats, r.error, r.analysis_json, r.attachments, r.recount);
+  }
+  void msgpack_pack(auto& packer) const { pack_members(packer, members(*this), recount ? 0 : 1); }
+  void msgpack_unpack(const msgpack::object& object) { unpack_members(object, members(*this)); }
 };
 
 // A deleted step leaves a tombstone under the manifest's name: a file of zero bytes.

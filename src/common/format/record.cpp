@@ -59,6 +59,11 @@ bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks
   return is_block_sized(box, dtype) && std::ranges::equal(chunks, chunks_of(box, dtype), fits);
 }
 
+uint64_t cells_counted(const Stats& stats) {
+  return (stats.count + stats.nan_count + stats.inf_count + stats.fill_count) /
+         std::max<size_t>(stats.components(), 1);
+}
+
 bool stats_fit(const Stats& stats, Dtype dtype, uint64_t cells) {
   return stats.components() == (cells == 0 ? 1 : components_of(dtype)) && stats.plausible(cells);
 }

@@ -51,6 +51,7 @@ uint64_t memory_of(const RecordHeader& header);
 
 // True if an untrusted box can be a block, and `chunks` can be its encoded chunks.
 bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks);
+uint64_t cells_counted(const Stats& stats);  // Valid or not.
 // True if untrusted statistics can be those of so many cells of this type.
 bool stats_fit(const Stats& stats, Dtype dtype, uint64_t cells);
 // False if values with these statistics may not be encoded with that CodecSettings::error. Under a bound that

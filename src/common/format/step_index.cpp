@@ -11,7 +11,8 @@ struct IndexFigures {
   Stats stats;
   std::string analysis_json;
   std::vector<Attachment> attachments;
-  MSGPACK_DEFINE(stats, analysis_json, attachments)
+  std::optional<Stats> recount;
+  MSGPACK_DEFINE(stats, analysis_json, attachments, recount)
 };
 
 // Moves `bytes` past the envelope.
@@ -79,7 +80,8 @@ Buffer encode_index_layout(const IndexLayout& layout) { return wrap(FileKind::kS
 Buffer encode_index_chunks(const IndexChunks& chunks) { return wrap(FileKind::kStepIndex, chunks); }
 
 Buffer encode_index_figures(const FieldResult& result) {
-  return wrap(FileKind::kStepIndex, IndexFigures{result.stats, result.analysis_json, result.attachments});
+  return wrap(FileKind::kStepIndex,
+              IndexFigures{result.stats, result.analysis_json, result.attachments, result.recount});
 }
 
 Result<FieldResult> decode_index_section(const Manifest& manifest, uint32_t field, ByteSpan section) {
@@ -101,7 +103,8 @@ Result<FieldResult> decode_index_section(const Manifest& manifest, uint32_t fiel
                      std::move(figures.stats),
                      listed.error,
                      std::move(figures.analysis_json),
-                     std::move(figures.attachments)};
+                     std::move(figures.attachments),
+                     std::move(figures.recount)};
   return check_result(manifest, spec, result).map([&] { return std::move(result); });
 }
 

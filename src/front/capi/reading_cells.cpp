@@ -2,6 +2,7 @@
 #include <bit>
 
 #include "front/capi/reading.hpp"
+#include "results/reader/figures.hpp"
 #include "results/reader/probe.hpp"
 
 namespace tp::capi {
@@ -41,7 +42,7 @@ Result<Selection> selection_from(const tidepool_results_cells& given, const Fiel
 tidepool_results_sample sample_of(const Step& step, const FieldResult* field) {
   tidepool_results_sample sample{.step = step.number(),
                                  .time = step.manifest().label.time.value_or(std::nan(""))};
-  set_figures(field == nullptr ? Stats() : field->stats, sample);
+  set_figures(field == nullptr ? Stats() : statistics_of(*field), sample);
   if (field == nullptr) return sample;
   sample.dimensions = static_cast<int>(step.spec(*field).rank());
   sample.components = static_cast<int>(values_in(step.spec(*field).dtype));

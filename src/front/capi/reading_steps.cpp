@@ -1,5 +1,6 @@
 // The calls of <tidepool/results.h> on one published step.
 #include "front/capi/reading.hpp"
+#include "results/reader/figures.hpp"
 #include "results/reader/quantiles.hpp"
 
 using tp::Code;
@@ -161,7 +162,7 @@ tidepool_status tidepool_results_step_field(const tidepool_results_step* step, c
              {1, 1, 1},
              static_cast<tidepool_dtype>(tp::public_code(spec.dtype)),
              static_cast<int>(tp::values_in(spec.dtype))};
-    tp::capi::set_figures(result.stats, *info);
+    tp::capi::set_figures(tp::statistics_of(result), *info);
     std::copy_n(padded_shape(spec).begin(), std::size(info->shape), info->shape);
     return Result<>();
   });
@@ -204,7 +205,7 @@ tidepool_status tidepool_results_step_quantile(const tidepool_results_step* step
     if (!(probability >= 0 && probability <= 1)) {
       return tp::fail(Code::kInvalid, "a quantile's probability must be from 0 to 1, but is {}", probability);
     }
-    *value = tp::quantile(result.stats, probability).value;
+    *value = tp::quantile(tp::statistics_of(result), probability).value;
     return {};
   });
 }

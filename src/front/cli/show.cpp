@@ -39,7 +39,7 @@ void print_declared(const FieldSpec& field, std::string_view aspect) {
 }
 
 void print_published(const FieldSpec& spec, const FieldResult& field) {
-  const Stats& stats = field.stats;
+  const Stats stats = statistics_of(field);
   fmt::print("  stored     {} for {} of values\n", size_text(stored_bytes(field)),
              size_text(raw_bytes(field, spec.dtype)));
   fmt::print("  cells      {} valid, {} NaN, {} Inf, {} fill\n", stats.count, stats.nan_count,

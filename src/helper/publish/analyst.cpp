@@ -130,6 +130,7 @@ Task<Result<>> Analyst::analyse(const Declaration& declaration, Manifest& manife
   for (auto& [position, analysis] : work.results) {
     FieldResult& field = manifest.fields[position];
     field.analysis_json = std::move(analysis.json);
+    field.recount = std::move(analysis.recount);
     for (const auto& [name, bytes] : analysis.attachments) {
       field.attachments.push_back({name, static_cast<uint32_t>(manifest.files.size()),
                                    total_size(attachments), bytes.size(), checksum(bytes.span())});

@@ -18,6 +18,31 @@ uint64_t cost_of(const FieldSpec& spec, std::span<const StoredBlock> blocks) {
   return total;
 }
 
+Box bounds_of(std::span<const StoredBlock> blocks) {
+  Point low = blocks.front().box.first();
+  Point high{};
+  for (const StoredBlock& block : blocks) {
+    std::ranges::transform(low, block.box.first(), low.begin(), std::ranges::min);
+    std::ranges::transform(high, block.box.ends(), high.begin(), std::ranges::max);
+  }
+  std::ranges::transform(high, low, high.begin(), std::minus());
+  return Box::of(low, high);
+}
+
+void name_later_boxes(std::span<AnalysisShare> shares) {
+  std::vector<Box> bounds;
+  for (const AnalysisShare& later : shares) {
+    bounds.push_back(bounds_of(later.blocks));
+    for (size_t earlier = 0; earlier + 1 < bounds.size(); ++earlier) {
+      const auto meets = [&](const Box& box) { return intersect(bounds[earlier], box).cells() > 0; };
+      if (!meets(bounds.back())) continue;
+      for (const StoredBlock& block : later.blocks) {
+        if (meets(block.box)) shares[earlier].later_boxes.push_back(block.box);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 bool is_one_share(const FieldSpec& spec, const FieldResult& field) {
@@ -31,7 +56,7 @@ std::vector<AnalysisShare> share_out(const Declaration& declaration, const Manif
   const uint64_t share_bytes =
       std::clamp((total + kUsualShares - 1) / kUsualShares, kLeastShareBytes, kMostShareBytes);
   std::vector<StoredBlock> blocks = field.blocks;
-  std::ranges::stable_sort(blocks, {}, [](const StoredBlock& block) { return block.box.start; });
+  std::ranges::stable_sort(blocks, {}, [](const StoredBlock& block) { return block.box.first(); });
 
   std::vector<AnalysisShare> shares;
   std::map<uint32_t, uint32_t> key_of_file;
@@ -50,6 +75,7 @@ std::vector<AnalysisShare> share_out(const Declaration& declaration, const Manif
     bytes += cost_of(spec, {&block, 1});
     share.blocks.push_back(std::move(block));
   }
+  if (shares_faces(spec)) name_later_boxes(shares);
   return shares;
 }
 

@@ -47,9 +47,10 @@ Json describe_figures(const Stats& stats) {
 }
 
 Json describe_analysis(const FieldSpec& spec, const FieldResult& field) {
-  Json analysis = describe_figures(field.stats);
+  Stats stats = statistics_of(field);
+  Json analysis = describe_figures(stats);
   if (const size_t components = components_of(spec.dtype); components > 1) {
-    std::vector<Stats> parts = field.stats.parts;
+    std::vector<Stats>& parts = stats.parts;
     parts.resize(components + 1);  // It has none if all its blocks are empty.
     for (size_t part = 0; part < components; ++part)
       analysis["components"].push_back(describe_figures(parts[part]));

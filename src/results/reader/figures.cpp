@@ -19,6 +19,18 @@ uint64_t stored_bytes(const FieldResult& field) {
   return bytes;
 }
 
+Stats statistics_of(const FieldResult& field) {
+  Stats shown = field.recount.value_or(field.stats);
+  if (!field.recount || field.error == 0) return shown;
+  const auto widen = [](Stats& stats, const Stats& raw) {
+    stats.min = std::min(stats.min, raw.min);
+    stats.max = std::max(stats.max, raw.max);
+  };
+  widen(shown, field.stats);
+  for (size_t part = 0; part < shown.parts.size(); ++part) widen(shown.parts[part], field.stats.parts[part]);
+  return shown;
+}
+
 double variance(const Stats& stats) {
   if (stats.count == 0) return std::numeric_limits<double>::quiet_NaN();
   return stats.squared_deviations / static_cast<double>(stats.count);

@@ -8,6 +8,9 @@ namespace tp {
 uint64_t raw_bytes(const FieldResult& field, Dtype dtype);
 uint64_t stored_bytes(const FieldResult& field);
 
+// What users are shown: the recount if there is one, with the extremes of the raw values.
+Stats statistics_of(const FieldResult& field);
+
 // Of the population, as NumPy's default is. NaN if no cell is valid.
 double variance(const Stats& stats);
 

@@ -1,0 +1,79 @@
+"""Statistics of nodal fields with holes, whose stored boxes overlap in their faces."""
+
+import itertools
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+import tidepool
+from support.writing import noise, published
+
+
+def patches(cuts, axes):
+    """Most boxes of a mesh, shuffled. Each layer is shifted, so faces meet only in part."""
+    random = np.random.default_rng(1)
+    boxes = []
+    for spans in itertools.product(itertools.pairwise(cuts), repeat=axes):
+        shifts = [0] + [cuts.index(spans[0][0]) % 2] * (axes - 1)
+        boxes.append(tuple(slice(low + by, high + by + 1) for (low, high), by in zip(spans, shifts)))
+    return [boxes[at] for at in random.permutation(len(boxes))[len(boxes) // 4:]]
+
+
+def assert_describes(figures, values, error):
+    valid = values[np.isfinite(values)].astype(float)
+    assert (figures["count"], figures["nan_count"]) == (valid.size, np.isnan(values).sum())
+    assert (figures["min"], figures["max"]) == (valid.min(), valid.max())
+    assert figures["mean"] == pytest.approx(valid.mean(), abs=error + 1e-6)
+    assert figures["variance"] ** 0.5 == pytest.approx(valid.std(), abs=error + 1e-6)
+    edges, counts = figures["histogram"]["edges"], figures["histogram"]["counts"]
+    assert sum(counts) == valid.size
+    if not error:
+        assert_array_equal(counts, np.histogram(valid, edges)[0])
+
+
+def test_a_refined_level_counts_a_shared_node_once(shared_pool):
+    with tidepool.connect(shared_pool.file) as client:
+        with client.open("two-boxes", writer=0, writers=1).step(0) as step:
+            step.put("e", np.array([3., 4, 5]), (3,), (9,), level=1, nodal=True)
+            step.put("e", np.array([1., 2, 99]), (1,), (9,), level=1, nodal=True)
+    field = published(shared_pool, "two-boxes", 0)["e"]
+    assert_describes(field.analysis, np.arange(1, 6), 0)
+    assert field.quantile(1) == 5
+    assert tidepool.results(shared_pool.store)["two-boxes"].statistics("e")["count"] == [5]
+
+
+@pytest.mark.parametrize("cuts, axes, error", [
+    ([0, 3, 4, 9, 11], 3, 0), ([2, 5, 9, 10, 20], 2, 1e-2),
+    ([0, 140, 170, 200], 3, 1e-3),  # In several shares, with a box that is cut into several parts.
+])
+def test_boxes_that_meet_in_faces_edges_and_corners(shared_pool, cuts, axes, error):
+    values, name = noise((cuts[-1] + 2,) * axes), f"patches-{cuts[-1]}"
+    values[::3, ::4] = np.nan
+    covered = np.zeros(values.shape, bool)
+    with tidepool.connect(shared_pool.file) as client:
+        for writer in 0, 1:
+            with client.open(name, writer=writer, writers=2).step(0) as step:
+                for box in patches(cuts, axes)[writer::2]:
+                    covered[box] = True
+                    step.put("e", values[box], [span.start for span in box], values.shape, level=1,
+                             nodal=True, **{"abs_error": error} if error else {})
+    assert_describes(published(shared_pool, name, 0).analysis["e"], values[covered], error)
+
+
+@pytest.mark.parametrize("dtype, options", [("float64", {"abs_error": 0.25}), ("int16", {"fill_value": 999})])
+def test_declared_blocks_with_components_and_a_fourth_axis(shared_pool, dtype, options):
+    values = (noise((2, 9, 9, 9, 3)) * 50).astype(dtype)
+    covered = np.zeros(values.shape[:-1], bool)
+    boxes = [(slice(at % 2, 2), *box) for at, box in enumerate(patches([0, 3, 7], 3))] + [(slice(0, 0),) * 4]
+    field = tidepool.Field(covered.shape, dtype, len(boxes), components=3, holes=True,
+                           nodal=(False, True, True, True), **options)
+    with tidepool.connect(shared_pool.file) as client:
+        sim = client.open(f"nodal-{dtype}", fields={"e": field})
+        for block, box in enumerate(boxes):
+            covered[box] = True
+            sim.put(0, "e", block, [span.start for span in box], values[box])
+    analysis = published(shared_pool, f"nodal-{dtype}", 0).analysis["e"]
+    assert analysis["magnitude"]["count"] == covered.sum()
+    for figures, own in zip(analysis["components"], values[covered].T, strict=True):
+        assert_describes(figures, own, options.get("abs_error", 0))
