@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from support import conda
 from support.build import BUILD, ROOT, run_program
 from support.uplinks import await_no_uplink
 from support.writing import published
@@ -15,13 +16,17 @@ WRITE_AND_READ = """
 import sys, numpy, tidepool, xarray
 assert tidepool.__file__.startswith(sys.argv[1]), tidepool.__file__
 with tidepool.connect(sys.argv[2] + "/pool.toml") as pool:
-    sim = pool.open("jet", fields={"rho": tidepool.Field((2, 3, 4), "float32", 1, lossless=True)})
-    sim.put(0, "rho", 0, (0, 0, 0), numpy.ones((2, 3, 4), "float32"))
+    rho = tidepool.Field((2, 3, 4), "float32", 1, lossless=True, mean_over=2)
+    sim = pool.open("jet", fields={"rho": rho})
+    for step in 0, 1:
+        sim.put(step, "rho", 0, (0, 0, 0), numpy.full((2, 3, 4), step, "float32"))
     sys.path.append(sys.argv[3])
     from support.uplinks import uplinks
     programs = [open(f"/proc/{pid}/cmdline").read() for pid in uplinks(sys.argv[2] + "/pool.toml")]
     assert [program.startswith(sys.argv[1]) for program in programs] == [True], programs
-tidepool.results(sys.argv[2] + "/store")["jet"].wait(0, timeout=60)
+results = tidepool.results(sys.argv[2] + "/store")
+assert (results.wait("jet.over2", timeout=60).wait(0, timeout=60)["rho_mean"][...] == 0.5).all()
+assert list(results["jet"].series("rho", (1, 2, 3)).values) == [0, 1]
 assert xarray.open_dataset(sys.argv[2] + "/store/jet", engine="tidepool")["rho"].sum() == 24
 """
 
@@ -42,6 +47,12 @@ def main_job(make_pool, tmp_path):
         run_program(program, "verify", pool.dir, "--record", record, **away)
         run_program(program, "export", pool.dir, "jet", "--wait", 0, "--netcdf", "jet.nc", **away)
         assert "float rho(step, z, y, x)" in run_program("ncdump", "-h", "jet.nc", **away).stdout
+        [plugin] = prefix.rglob("TidepoolReader.py")
+        pvpython = conda.environment("paraview") / "bin/pvpython"
+        shown = run_program(pvpython, ROOT / "examples/paraview/ranges.py", pool.dir, "jet", cwd=tmp_path,
+                            env={"HOME": str(tmp_path), "PV_PLUGIN_PATH": str(plugin.parent),
+                                 "PYTHONPATH": str(ROOT / "examples/paraview")})
+        assert "1.0 {'rho': (1.0, 1.0)}" in shown.stdout
         run_program(program, "down", pool.dir, **away)
 
     yield run
@@ -83,6 +94,7 @@ def test_debian_package(main_job, tmp_path):
     run_program("dpkg-deb", "--extract", package, tmp_path / "root")
     [library] = (tmp_path / "root").rglob("libtidepool.so.?")
     assert os.access(library.with_name("tidepool-uplink"), os.X_OK)
+    assert library.with_name("libtidepool_adios2.so").is_file()
     main_job(tmp_path / "root/usr")
 
 

@@ -82,6 +82,22 @@ def test_levels_have_their_own_shapes_boxes_and_figures(job):
         step["rho"].level(1)
 
 
+def test_a_step_waits_for_the_late_writer_of_its_finest_level(job):
+    def coarse(step, _):
+        step.put("rho", np.zeros(3_000_000, "float32"))
+
+    fine = np.arange(6_000_000, dtype="float32")
+    for number in 0, 1:
+        job.end(number, coarse, writers=[0])
+    with job.sims[1].step(0) as step:
+        step.put("rho", fine, level=1)
+        job.sims[1].flush(60)  # Two of its three parts are saved, and level 0 is covered.
+        with pytest.raises(TimeoutError):
+            job.run.wait(0, timeout=1)
+    assert_array_equal(job.run.wait(0, timeout=60)["rho"].level(1)[...], fine)
+    assert job.run.steps() == [0]
+
+
 def test_a_refined_patch_of_nodes_keeps_its_outer_ones(job):
     def fill(step, writer):
         step.put("e", np.arange(3.) + 2 * writer, start=(2 * writer,), shape=(5,), nodal=True)
