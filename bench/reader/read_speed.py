@@ -4,7 +4,6 @@
 """
 
 import argparse
-import contextlib
 import statistics
 import time
 from typing import Any
@@ -43,19 +42,6 @@ def main() -> None:
     measure("across the first axis", field, 0, 1)
     measure("across the last axis", field, np.s_[..., 0], 1)
     measure("every 4th cell", field, (slice(None, None, 4),) * field.ndim, 1)
-    random = np.random.default_rng(0)
-    half = [random.random(size) < 0.5 for size in field.shape]
-    selections = {
-        "all": Ellipsis, "plane": np.s_[..., 0], "stride": np.s_[..., ::2], "inner": np.s_[..., 1:],
-        "mask": np.s_[..., half[-1]], "masks": np.ix_(*half),
-        "shuffled": np.s_[..., random.permutation(field.shape[-1])],
-        **{f"points{count}": tuple(random.integers(0, size, count) for size in field.shape)
-           for count in (20, 100_000, 1_000_000)},
-        "rare": random.integers(0, 10_000, field.shape, np.uint16) == 0,
-    }
-    for name, key in selections.items():
-        with contextlib.suppress(IndexError):  # Earlier releases take no mask over several axes.
-            measure(f"selection {name}", field, key, 0)
 
 
 if __name__ == "__main__":

@@ -47,6 +47,8 @@ def time_reads(store: str, name: str) -> dict[str, float]:
     rising = np.arange(STEPS, dtype=np.float32)
     dataset = timed("open", lambda: xarray.open_dataset(store, engine="tidepool", simulation=name))
     assert np.array_equal(timed("xarray", lambda: dataset.u[(..., *CELL)].values), BASE[CELL] + rising)
+    chunked = xarray.open_dataset(store, engine="tidepool", simulation=name, chunks={})
+    assert np.array_equal(timed("dask", lambda: chunked.u[(..., *CELL)].values), BASE[CELL] + rising)
     run = tidepool.results(store)[name]
     if hasattr(run, "series"):
         assert np.array_equal(timed("series", lambda: run.series("u", CELL).values), BASE[CELL] + rising)

@@ -22,6 +22,8 @@ module tidepool_results_c
     integer(c_int) :: paired = 0, padded = 0
     type(c_ptr) :: components = c_null_ptr
     integer(c_size_t) :: component_count = 0
+    type(c_ptr) :: mask = c_null_ptr
+    integer(c_int) :: mask_axis = 0, mask_axes = 0
   end type
 
   type, bind(c) :: c_sample

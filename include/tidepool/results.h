@@ -192,6 +192,12 @@ typedef struct tidepool_results_cells {
   int padded; /* Cells beyond the field's shape read as holes do, and are not TIDEPOOL_INVALID. */
   const uint32_t* components; /* With none, all are read. */
   size_t component_count;
+  /* If not null, a bit for each of the first `count` cells along `mask_axes` axes from `mask_axis` on, in C
+   * order and from each byte's lowest bit. In the array, the cells whose bit is set take the first of those
+   * axes. It cannot go with lists, and must not change during the call. */
+  const uint8_t* mask;
+  int mask_axis;
+  int mask_axes;
 } tidepool_results_cells;
 /* As tidepool_results_step_read(). */
 TIDEPOOL_API tidepool_status tidepool_results_step_read_cells(const tidepool_results_step* step,

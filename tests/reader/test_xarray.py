@@ -71,12 +71,19 @@ def test_lazy_slices_with_negative_strides(store, stride):
             assert_array_equal(lazy[1::2][cells].values, whole[1::2][cells], err_msg=str(cells))
 
 
-def test_reads_nothing_until_asked_and_then_only_that_step(own_store):
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_reads_nothing_until_asked_and_then_only_that_step(own_store, chunks):
     (own_store / "jet/again/steps/000000000000/all.pack").unlink()
-    rho = open_jet(own_store, drop_variables="u")["rho"]
+    rho = open_jet(own_store, drop_variables="u", chunks=chunks)["rho"]
     assert_array_equal(rho.sel(step=150), sample.jet("rho", 150))
     with pytest.raises(tidepool.Corrupt):
         rho.sel(step=100).load()
+
+
+def test_dask_probes_small_steps_together(store):
+    probe = open_jet(store, timeline=True, chunks={})["rho"][:, 3, 2, 1]
+    assert probe.data.npartitions == 1
+    assert_array_equal(probe, sample.jet_timeline("rho")[:, 3, 2, 1])
 
 
 def test_dask_in_other_processes(store):

@@ -23,6 +23,9 @@ from .reading.probe import read_steps, texts_of
 
 _NO_SIMULATION = (Missing, ValueError, Unavailable)
 _NETCDF_FILL = 9.969209968386869e36
+# Dask reads a chunk for each core, and the steps of one chunk are read at once. So a chunk has several.
+_CHUNK_BYTES = 32 << 20
+_MOST_STEPS_IN_A_CHUNK = 256
 
 
 class _Steps:
@@ -265,7 +268,9 @@ def _coordinates(layout: Mapping[str, Any]) -> dict[str, Any]:
 
 def _variable(steps: _Steps, name: str, described: Mapping[str, Any]) -> xarray.Variable:
     info = FieldInfo.from_json(described)
-    chunks = {described["step_axis"]: 1} if described["only_step"] is None else {}
+    tile_bytes = max(math.prod(described["tile"]), 1) * info.components * info.dtype.itemsize
+    together = min(max(_CHUNK_BYTES // tile_bytes, 1), _MOST_STEPS_IN_A_CHUNK)
+    chunks = {described["step_axis"]: together} if described["only_step"] is None else {}
     if described["kind"] != "text":
         chunks.update(zip(described["axes"], described["tile"]))
     if info.components > 1:

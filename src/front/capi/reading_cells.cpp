@@ -1,5 +1,6 @@
 // The calls of <tidepool/results.h> on listed cells, and on a field over many steps.
 #include <bit>
+#include <numeric>
 
 #include "front/capi/reading.hpp"
 #include "results/reader/figures.hpp"
@@ -12,6 +13,21 @@ Result<Dtype> type_of_cells(const tidepool_results_cells& given) {
   const auto code = std::bit_cast<uint32_t>(given.dtype);
   if (code >= kPublicTypes.size()) return fail(Code::kInvalid, "{} is no tidepool_dtype", code);
   return kPublicTypes[code];
+}
+
+Result<> add_mask(const tidepool_results_cells& given, Selection& cells) {
+  if (given.mask == nullptr) return {};
+  if (given.mask_axis < 0 || given.mask_axes < 1 || given.mask_axes > given.dimensions - given.mask_axis) {
+    return fail(Code::kInvalid, "a mask of {} axes from axis {} on does not fit {} dimensions",
+                given.mask_axes, given.mask_axis, given.dimensions);
+  }
+  const auto lengths = std::span(given.count).subspan(given.mask_axis, given.mask_axes);
+  if (std::accumulate(lengths.begin(), lengths.end(), 1.0, std::multiplies<double>()) > 0x1p60)
+    return fail(Code::kInvalid, "no mask can have {} cells", fmt::join(lengths, "x"));
+  const size_t first = kMaxAxes - given.dimensions + given.mask_axis;
+  for (size_t own = 0; own < lengths.size(); ++own) cells.set(first + own, {0, lengths[own]});
+  cells.mask = std::make_shared<const CellMask>(first, lengths, given.mask);
+  return {};
 }
 
 Result<Selection> selection_from(const tidepool_results_cells& given, const FieldSpec& field) {
@@ -36,7 +52,7 @@ Result<Selection> selection_from(const tidepool_results_cells& given, const Fiel
       cells.set(axis, {given.start[own], given.count[own], std::max<uint64_t>(given.stride[own], 1)});
     }
   }
-  return cells;
+  return add_mask(given, cells).map([&] { return std::move(cells); });
 }
 
 tidepool_results_sample sample_of(const Step& step, const FieldResult* field) {

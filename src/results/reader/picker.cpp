@@ -13,18 +13,35 @@ struct Move {
   uint64_t to = 0;
 };
 
-// The selected cells of a box along one axis of the result: listed, or else evenly spaced.
+// The selected cells of a box along one axis of the result: listed, masked, or else evenly spaced.
 struct Moves {
   uint64_t count = 1;
   Move step;
   std::vector<Move> listed;
+  std::vector<CellMask::Stretch> masked;
+
+  [[nodiscard]] bool is_even() const { return listed.empty() && masked.empty(); }
 
   template <class Visit>
   void for_each(Move at, Visit visit) const {
+#pragma GCC unroll 4
     for (const Move& move : listed) visit(Move{at.from + move.from, at.to + move.to});
     // Copies, since to the compiler any byte that is written may be a member.
-    const auto [steps, by] = std::pair(listed.empty() ? count : 0, step);
-    for (uint64_t i = 0; i < steps; ++i) visit(Move{at.from + i * by.from, at.to + i * by.to});
+    const auto [steps, by] = std::pair(is_even() ? count : 0, step);
+    const auto evenly = [visit, by = by](Move first, uint64_t cells) {
+#pragma GCC unroll 4
+      for (uint64_t i = 0; i < cells; ++i) visit(Move{first.from + i * by.from, first.to + i * by.to});
+    };
+    evenly(at, steps);
+    for (const CellMask::Stretch& stretch : masked) {
+      Move next{at.from + stretch.position, at.to + stretch.rank * by.to};
+      if (stretch.bits == UINT64_MAX) {
+        evenly(next, std::numeric_limits<uint64_t>::digits);
+        continue;
+      }
+      for (uint64_t bits = stretch.bits; bits != 0; bits &= bits - 1, next.to += by.to)
+        visit(Move{next.from + std::countr_zero(bits) * by.from, next.to});
+    }
   }
 };
 
@@ -45,7 +62,8 @@ void copy_moves(std::vector<Moves> axes, Move first, Dtype dtype, std::span<cons
                 const std::byte* from, std::byte* to) {
   const size_t cell = size_of(dtype);
   size_t run = cell;
-  if (components.empty() && !axes.empty() && axes.back().step.from == 1 && axes.back().step.to == 1) {
+  if (components.empty() && !axes.empty() && axes.back().is_even() && axes.back().step.from == 1 &&
+      axes.back().step.to == 1) {
     run *= axes.back().count;
     axes.pop_back();
   }
@@ -138,10 +156,17 @@ Picker::Picker(const Selection& cells, const Point& usual) : cells_(cells) {
   for (std::vector<size_t>& axes : groups) lists_.emplace_back(cells, std::move(axes), usual);
 }
 
+bool Picker::is_sliced(size_t axis) const {
+  return cells_.lists[axis].empty() && !(cells_.mask && cells_.mask->covers(axis));
+}
+
 uint64_t Picker::count_in(const Box& box, uint64_t enough_of_a_list) const {
   const Point along = cells_.positions_in(box).lengths();
   uint64_t count = 1;
-  for (size_t axis = 0; axis < kMaxAxes; ++axis) count *= cells_.lists[axis].empty() ? along[axis] : 1;
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) count *= is_sliced(axis) ? along[axis] : 1;
+  if (cells_.mask && count > 0)
+    count *=
+        enough_of_a_list == 1 ? static_cast<uint64_t>(cells_.mask->meets(box)) : cells_.mask->count_in(box);
   for (const Buckets& list : lists_) {
     uint64_t found = 0;
     if (count > 0)
@@ -164,7 +189,7 @@ void Picker::gather(Dtype dtype, const Box& box, ByteSpan source, std::span<std:
   auto list = lists_.begin();
   for (size_t axis = 0; axis < kMaxAxes; ++axis) {
     Moves moves;
-    if (cells_.lists[axis].empty()) {
+    if (is_sliced(axis)) {
       const Slice slice = cells_.along(axis);
       first.from += (slice.start + part.first()[axis] * slice.stride - box.first()[axis]) * from[axis];
       first.to += part.first()[axis] * to[axis];
@@ -175,9 +200,12 @@ void Picker::gather(Dtype dtype, const Box& box, ByteSpan source, std::span<std:
         return true;
       });
       moves.count = moves.listed.size();
+    } else if (cells_.mask && cells_.mask->first_axis() == axis) {
+      moves = {.step = {from[cells_.mask->last_axis()], to[axis]}, .masked = cells_.mask->stretches_in(box)};
+      moves.count = moves.masked.size();
     }
     if (moves.count == 0) return;
-    if (moves.count > 1 || !moves.listed.empty()) axes.push_back(std::move(moves));
+    if (moves.count > 1 || !moves.is_even()) axes.push_back(std::move(moves));
   }
   copy_moves(std::move(axes), first, dtype, cells_.components, source.data(), selected.data());
 }

@@ -34,6 +34,7 @@ class Picker {
     std::vector<uint64_t> entries_;
   };
 
+  [[nodiscard]] bool is_sliced(size_t axis) const;
   [[nodiscard]] uint64_t count_in(const Box& box, uint64_t enough_of_a_list) const;
 
   const Selection& cells_;

@@ -189,6 +189,7 @@ Result<> check_selection(const FieldSpec& field, const Selection& cells, size_t 
   };
   if (cells.paired && std::ranges::any_of(cells.lists, is_short))
     return fail(Code::kInvalid, "paired lists must be equally long");
+  if (cells.mask && longest > 0) return fail(Code::kInvalid, "a mask cannot go with lists");
   const size_t components = components_of(field.dtype);
   if (cells.components.size() > components ||
       std::ranges::any_of(cells.components, [&](uint32_t component) { return component >= components; })) {

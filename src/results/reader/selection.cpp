@@ -41,6 +41,7 @@ Point Selection::lengths() const {
   for (size_t axis = 0; axis < kMaxAxes; ++axis) {
     all[axis] = along(axis).count;
     if (!lists[axis].empty()) all[axis] = std::exchange(is_first, false) || !paired ? lists[axis].size() : 1;
+    if (mask && mask->covers(axis)) all[axis] = axis == mask->first_axis() ? mask->count() : 1;
   }
   return all;
 }
@@ -67,7 +68,7 @@ bool Selection::dense() const {
     if (const Slice slice = along(axis); slice.stride != 1 && slice.count > 1) return false;
     if (!lists[axis].empty()) return false;
   }
-  return components.empty();
+  return components.empty() && !mask;
 }
 
 Box Selection::positions_in(const Box& box) const {

@@ -1,9 +1,9 @@
-// Some cells of a field: along each axis evenly spaced ones, or those in a list.
+// Some cells of a field: along each axis evenly spaced ones, or those in a list or a mask.
 #pragma once
 
-#include <vector>
+#include <memory>
 
-#include "common/base/box.hpp"
+#include "results/reader/cell_mask.hpp"
 
 namespace tp {
 
@@ -26,12 +26,14 @@ struct Selection {
   // The lists are equally long, and their n-th entries together are one place. Otherwise every mix is taken.
   bool paired = false;
   bool padded = false;  // Cells beyond the field's shape read as holes do.
+  // It takes the place of its axes' slices, which must span it. It cannot go with lists.
+  std::shared_ptr<const CellMask> mask;
 
   static Selection all_of(const Box& box);
   // Along one of the five axes.
   [[nodiscard]] Slice along(size_t axis) const;
   void set(size_t axis, const Slice& slice);
-  // Of the array of the selected cells. Paired lists share the first of their axes.
+  // Of the array of the selected cells. A mask, or paired lists, take the first of their axes.
   [[nodiscard]] Point lengths() const;
   // From the slices' first cell, with their counts as its lengths.
   [[nodiscard]] Box packed() const;

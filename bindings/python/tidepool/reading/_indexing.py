@@ -4,7 +4,7 @@ import dataclasses
 import math
 import operator
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,15 +14,23 @@ Along = range | NDArray[np.int64]
 _CELLS_PER_POINT = 64
 
 
+class Mask(NamedTuple):
+    axis: int  # The first of those that it covers.
+    shape: tuple[int, ...]
+    bits: NDArray[np.uint8]
+
+
 @dataclasses.dataclass
 class Cells:
     """For each axis an ascending range or a list, and perhaps a range of components after them.
 
-    `paired` lists are equally long, and their n-th entries together are one place.
+    `paired` lists are equally long, and their n-th entries together are one place. With a `mask` only
+    their length counts.
     """
 
     axes: Sequence[Along]
     paired: bool = False
+    mask: Mask | None = None
 
     @property
     def shape(self) -> list[int]:
@@ -82,8 +90,12 @@ def _is_mask(item: Any) -> bool:
     return isinstance(item, np.ndarray) and item.dtype == bool and item.ndim > 0
 
 
-def _checked_items(key: Any, shape: Sequence[int]) -> list[tuple[int, Any]]:
-    """Each item with its axis. An Ellipsis stays, but stands for no axis. Integers become arrays."""
+def _checked_items(key: Any, shape: Sequence[int],
+                   grid_axes: int) -> tuple[list[tuple[int, Any]], Mask | None]:
+    """Each item with its axis. An Ellipsis stays, but stands for no axis. Integers become arrays.
+
+    A mask over several axes that is the only array is not listed: arrays of zeros stand in for it.
+    """
     given = [item if item is None or item is Ellipsis or isinstance(item, slice) or _is_integer(item)
              else np.asarray(item) for item in (key if isinstance(key, tuple) else (key,))]
     used = sum(item.ndim if _is_mask(item) else item is not None and item is not Ellipsis for item in given)
@@ -93,19 +105,24 @@ def _checked_items(key: Any, shape: Sequence[int]) -> list[tuple[int, Any]]:
     if ellipses > 1:
         raise IndexError("an index can only have a single ellipsis ('...')")
     items: list[tuple[int, Any]] = []
-    axis = 0
+    axis, mask = 0, None
+    arrays = sum(isinstance(item, np.ndarray) and item.ndim > 0 for item in given)
     for item in given + [Ellipsis] * (1 - ellipses):
         taken: Sequence[Any] = []
         if item is None or item is Ellipsis:
             items.append((axis, item))
             taken = [] if item is None else [slice(None)] * (len(shape) - used)
         elif _is_mask(item) and item.shape == tuple(shape[axis:axis + item.ndim]):
-            taken = np.unravel_index(np.flatnonzero(item), item.shape)  # Much faster than nonzero().
+            if arrays == 1 and 1 < item.ndim <= grid_axes - axis and (count := np.count_nonzero(item)) > 1:
+                mask = Mask(axis, item.shape, np.packbits(item, bitorder="little"))
+                taken = [np.broadcast_to(np.int64(0), count)] * item.ndim
+            else:
+                taken = np.unravel_index(np.flatnonzero(item), item.shape)  # Much faster than nonzero().
         else:
             taken = [item if isinstance(item, slice) else _positions(item, shape[axis], axis)]
         items += enumerate(taken, axis)
         axis += len(taken)
-    return items
+    return items, mask
 
 
 def _is_outer(arrays: Sequence[NDArray[Any]]) -> bool:
@@ -116,7 +133,7 @@ def _is_outer(arrays: Sequence[NDArray[Any]]) -> bool:
 
 def split_index(key: Any, shape: Sequence[int], grid_axes: int) -> tuple[Cells, Finish]:
     """An axis of `shape` beyond `grid_axes` is that of the components."""
-    items = _checked_items(key, shape)
+    items, mask = _checked_items(key, shape, grid_axes)
     places = [place for place, (_, item) in enumerate(items) if isinstance(item, np.ndarray)]
     arrays = {axis: item for axis, item in items if isinstance(item, np.ndarray) and item.ndim > 0}
     try:
@@ -125,7 +142,8 @@ def split_index(key: Any, shape: Sequence[int], grid_axes: int) -> tuple[Cells, 
         raise IndexError(f"the index arrays do not fit together: {error}") from None
     lists = {axis: array for axis, array in arrays.items() if axis < grid_axes and math.prod(mixed) > 0}
     paired = not _is_outer(list(lists.values()))
-    if paired and math.prod(shape[axis] for axis in lists) <= _CELLS_PER_POINT * math.prod(mixed):
+    is_dense = math.prod(shape[axis] for axis in lists) <= _CELLS_PER_POINT * math.prod(mixed)
+    if paired and is_dense and not mask:
         lists, paired = {}, False
 
     axes: list[Along] = []
@@ -135,6 +153,9 @@ def split_index(key: Any, shape: Sequence[int], grid_axes: int) -> tuple[Cells, 
         if isinstance(item, slice):
             span, item = _slice(item, shape[axis])
             axes.append(span)
+        elif mask and isinstance(item, np.ndarray) and axis in lists:
+            axes.append(item)
+            item = slice(None)
         elif isinstance(item, np.ndarray):
             along, item = _split_array(item, mixed if paired else item.shape, axis in lists, is_view)
             axes.append(along)
@@ -154,7 +175,7 @@ def split_index(key: Any, shape: Sequence[int], grid_axes: int) -> tuple[Cells, 
         values = np.moveaxis(values, dims, range(to, to + len(dims)))
         return values.reshape(values.shape[:to] + mixed + values.shape[to + len(dims):])
 
-    return Cells(axes, paired), finish
+    return Cells(axes, paired, mask), finish
 
 
 def _split_array(array: NDArray[np.int64], shape: tuple[int, ...], listed: bool,
@@ -169,9 +190,9 @@ def _split_array(array: NDArray[np.int64], shape: tuple[int, ...], listed: bool,
     return span, array - span.start if span.start else array
 
 
-def is_dense_mask(key: Any, shape: Sequence[int]) -> bool:
-    """Whether it is a mask over several axes whose cells would cost more to list than all do to read."""
-    return (_is_mask(key) and key.ndim > 1 and key.shape == tuple(shape[:key.ndim])
+def is_dense_mask(key: Any, shape: Sequence[int], grid_axes: int) -> bool:
+    """Whether it is a mask of single components, which would cost more to list than all do to read."""
+    return (_is_mask(key) and key.ndim > max(grid_axes, 1) and key.shape == tuple(shape)
             and np.count_nonzero(key) * _CELLS_PER_POINT > key.size)
 
 

@@ -83,7 +83,8 @@ class _Box(ctypes.Structure):
 class _Cells(ctypes.Structure):
     _fields_ = [("dtype", c_int), ("dimensions", c_int), ("start", c_uint64 * 5), ("count", c_uint64 * 5),
                 ("stride", c_uint64 * 5), ("lists", c_void_p * 5), ("paired", c_int), ("padded", c_int),
-                ("components", ctypes.POINTER(c_uint32)), ("component_count", c_size_t)]
+                ("components", ctypes.POINTER(c_uint32)), ("component_count", c_size_t),
+                ("mask", c_void_p), ("mask_axis", c_int), ("mask_axes", c_int)]
 
     def __init__(self, declared: Any, cells: Cells):
         """It points into `cells`. The caller has checked them against a shape, so they are `padded`."""
@@ -93,8 +94,11 @@ class _Cells(ctypes.Structure):
             self.count[axis] = len(along)
             if isinstance(along, range):
                 self.start[axis], self.stride[axis] = along.start, along.step
-            else:
+            elif not cells.mask:
                 self.lists[axis] = along.ctypes.data
+        if mask := cells.mask:
+            self.mask, self.mask_axis, self.mask_axes = mask.bits.ctypes.data, mask.axis, len(mask.shape)
+            self.count[mask.axis:mask.axis + len(mask.shape)] = mask.shape
         for some in cells.axes[axes:]:
             if len(some) < declared["components"]:
                 self.components, self.component_count = (c_uint32 * len(some))(*some), len(some)

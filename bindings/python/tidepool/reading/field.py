@@ -149,7 +149,7 @@ class FieldArray:
         """`self[key]`, on up to `threads` threads. With 0, on as many as are useful."""
         if threads < 0:
             raise ValueError(f"threads must not be negative, but is {threads}")
-        if is_dense_mask(key, self.shape):
+        if is_dense_mask(key, self.shape, len(self.axes)):
             return self.read(threads=threads)[key]
         cells, finish = split_index(key, self.shape, len(self.axes))
         if self.kind == "text":
