@@ -28,12 +28,17 @@ BOUND = 1e-3
 NUMBER = 41
 
 
-def library(setting: Setting) -> Any:
+def package(setting: Setting) -> Any:
     """The Python package that belongs to the program under test."""
-    os.sched_setaffinity(0, setting.rank_cores)
     sys.path.insert(0, str(setting.tidepool.resolve().parents[1] / "python"))
     import tidepool
     return tidepool
+
+
+def library(setting: Setting) -> Any:
+    """The same, for a process that is to run on the ranks' cores."""
+    os.sched_setaffinity(0, setting.rank_cores)
+    return package(setting)
 
 
 def values_of(writer: int, fields: Sequence[int]) -> NDArray[np.float32]:

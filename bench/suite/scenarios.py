@@ -7,8 +7,8 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
-from suite import (failures, handover, limits, links, many_fields, parts, plugins, publishing, reads, steps,
-                   steps_faults, users)
+from suite import (failures, handover, limits, links, many_fields, parts, plugins, publishing, reads,
+                   step_limits, steps, steps_faults, users)
 from suite.capped import capped_loopback
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
@@ -149,6 +149,21 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "large-calls-faults": partial(steps_faults.added_waits, steps_faults.LARGE_CALLS),
         "amr": partial(bursts, {**WHOLE_STEPS, "load": "amr", "fields": 10, "boxes": 16}),
         "particles": partial(bursts, {**WHOLE_STEPS, "load": "particles", "fields": 7, "rows": 200_000}),
+    },
+    "limits": {
+        "most-writers": partial(step_limits.one_step, writers=65536),
+        "most-arrays": partial(step_limits.one_step, writers=16, fields=4096, boxes=256),
+        "largest-call": partial(step_limits.one_step, cells=1 << 30),
+        "too-many-arrays": partial(step_limits.one_step, writers=17, fields=4096, boxes=241,
+                                   refusal="16781312 arrays in all"),
+        "too-many-of-one": partial(step_limits.one_step, fields=4096, boxes=4097,
+                                   refusal="limit of 16777216 arrays"),
+    },
+    "selections": {
+        "selections-large": partial(reads.selections, side=512),
+        "selections-small": partial(reads.selections, side=64),
+        "selections-large-s3": partial(reads.selections, side=512, on_s3=True),
+        "selections-small-s3": partial(reads.selections, side=64, on_s3=True),
     },
     "plugins": plugins.SCENARIOS,
     "windows": {

@@ -1,18 +1,17 @@
 """Whole steps from real ranks, beside the same bytes as declared blocks of 8 MiB."""
 
 import contextlib
-import importlib
 import statistics
 import subprocess
-import sys
 import time
 from typing import Any
 
 import numpy as np
 from harness.service import RunFailed, children_cpu_s
 
+from suite.many_fields import package
 from suite.pool import fresh_pool, peak_memory_mb
-from suite.setting import BUILD, Figures, Setting, pinned
+from suite.setting import Figures, Setting, pinned
 
 STEPS = 3
 FIELDS, SMALL_BYTES, PLANE_BYTES = 500, 4096, 256 << 10  # As in steps_bench.cpp.
@@ -29,11 +28,10 @@ def check_values(step: Any, planes_each: int) -> None:
 
 def time_steps(setting: Setting, mode: str, ranks: int, count: int) -> Figures:
     """The medians over the steps."""
-    sys.path.insert(0, str(BUILD / "python"))
-    tidepool = importlib.import_module("tidepool")
+    tidepool = package(setting)
     rows = []
     with fresh_pool(setting) as pool, contextlib.ExitStack() as stack:
-        command = [*pinned(setting.rank_cores), BUILD / "bin" / "steps_bench", pool.folder, mode]
+        command = [*pinned(setting.rank_cores), setting.tidepool.with_name("steps_bench"), pool.folder, mode]
         programs: list[Any] = []
         for rank in range(ranks):
             programs.append(stack.enter_context(subprocess.Popen(
