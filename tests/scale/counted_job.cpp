@@ -117,6 +117,7 @@ Task<> CountedJob::send(Rank& rank, StepIndex step) {
   const OutgoingBlock block = prepare_block(declaration_, declaration_.step_number(step), 0, rank.number, box,
                                             {}, chunks_from(values))
                                   .value();
+  if (shape_.send_gap > 0ms) co_await sleep(rank.process, rank.number * shape_.send_gap);
   const Instant due = rank.process.now();
   for (const Inbox<Result<SendReport>> answers(rank.process);;) {
     rank.session.send(rank.run, block, rank.process.now(), answers.sink());
@@ -126,6 +127,7 @@ Task<> CountedJob::send(Rank& rank, StepIndex step) {
     if (answer->outcome == Outcome::kInDoubt) troubles.push_back(answer->reason);
   }
   worst_stall = std::max(worst_stall, rank.process.now() - due);
+  if (rank.number + 1 == shape_.ranks) last_rank_stall = rank.process.now() - due;
 }
 
 void CountedJob::send_step() {

@@ -12,6 +12,7 @@ struct JobShape {
   uint32_t ranks_on_a_machine = 128;
   Duration start_spread{0};     // Its ranks start, and finish, at random in this time.
   bool mark_may_recur = false;  // As under mpirun, and not under srun.
+  Duration send_gap{0};         // Between one rank's block of a step and the next rank's.
 };
 
 // Each call only begins its work. The pool must not run again once a job is destroyed.
@@ -32,6 +33,7 @@ class CountedJob {
 
   std::vector<std::string> troubles;  // Errors, and sends that ended in doubt.
   Duration worst_stall{0};
+  Duration last_rank_stall{0};
 
  private:
   struct Machine;

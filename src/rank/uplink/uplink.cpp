@@ -63,6 +63,7 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
   serve<Join>(&Uplink::join);
   serve<Forward>(&Uplink::forward);
   to_ranks_.on_link_lost([this](LinkId link) {
+    for (const auto& [run, declaration] : ranks_[link].runs) arrivals_.remove_rank(run);
     ranks_.erase(link);
     room_.ring();
   });
@@ -92,6 +93,7 @@ void Uplink::on_attach(Attach request, const Caller& caller) {
   if (!declaration) return;
   ranks_[caller.link()].recent.note_use(declaration->id);
   DeclarationRef& run = ranks_[caller.link()].runs[declaration->id];
+  if (!run) arrivals_.add_rank(declaration->id);
   run = std::make_shared<const Declaration>(std::move(*declaration));
   pulses_.look();
 }
@@ -130,7 +132,8 @@ void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer
   const Result<> fits = run->check_block(request.step.step, request.block.slot, request.block.box);
   if (!fits) return caller.refuse(fits.error());
   ranks_.at(caller.link()).recent.note_use(run->id);
-  ranks_.at(caller.link()).last_steps[run->id] = request.step.step;
+  const auto [last, is_its_first] = ranks_.at(caller.link()).last_steps.try_emplace(run->id);
+  const bool begins_step = std::exchange(last->second, request.step.step) < request.step.step || is_its_first;
   Waitlist::Block block{
       .run = shape_of(*run),
       .step = request.step.step,
@@ -145,7 +148,8 @@ void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer
           [this, link = caller.link(), ticket = request.ticket](bool has_left) {
             to_ranks_.tell(link, Shrink{ticket, has_left});
           },
-      .heard = loop_.now()};
+      .heard = loop_.now(),
+      .leaves_by = loop_.now() + (begins_step ? arrivals_.note_first_block(request.step, loop_.now()) : 0ms)};
   const auto [place, is_new] =
       ranks_.at(caller.link()).blocks.try_emplace(request.ticket, *this, std::move(block), caller);
   if (!is_new) return caller.refuse({Code::kInvalid, "the ticket is in use"});

@@ -2,6 +2,7 @@
 // single one. It never has the only copy of anything, so it may die at any time. It does no I/O of its own.
 #pragma once
 
+#include "rank/uplink/arrivals.hpp"
 #include "rank/uplink/batches.hpp"
 #include "rank/uplink/keep_open.hpp"
 #include "rank/uplink/messages.hpp"
@@ -80,6 +81,7 @@ class Uplink {
   Opens opens_{loop_, calls_};
   Placer placer_;
   Waitlist waitlist_;
+  Arrivals arrivals_;
   Batches<PrepareBlocks> prepares_;
   Batches<CommitBlocks> commits_;
   Bell room_{loop_};

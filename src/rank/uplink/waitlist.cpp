@@ -18,6 +18,10 @@ void Waitlist::enqueue(Block& block) {
   call_back(block);
   block.striped_size = striped_size(block);
   Run& run = runs_[block.run.id];
+  const bool may_wait =
+      block.size < std::min(least_striped_bytes_, kMessageBytes) && run.bytes < kChunkBytes / 2;
+  const Instant leaves_by = may_wait ? block.leaves_by : Instant();
+  run.leaves_by = run.bytes == 0 ? leaves_by : std::min(run.leaves_by, leaves_by);
   run.unfetched.insert(&block);
   run.bytes += block.size;
 }
@@ -123,6 +127,7 @@ void Waitlist::pump() {
   for (auto& [id, run] : runs_) {
     std::erase_if(run.stripes, [](const auto& weak) { return weak.expired(); });
     run.is_gathering = run.is_gathering && loop_.now() < run.gap_ends;
+    if (run.leaves_by <= loop_.now()) run.leaves_by = Instant();
   }
   std::erase_if(runs_, [this](const auto& item) {
     const Run& run = item.second;
@@ -132,8 +137,8 @@ void Waitlist::pump() {
   while (has_view_) {
     Run* next = nullptr;
     for (auto& [id, run] : runs_) {
-      if (!run.ready.empty() && (next == nullptr || run.last_turn < next->last_turn) && placer_.wants(id))
-        next = &run;
+      if (run.ready.empty() || run.leaves_by != Instant()) continue;
+      if ((next == nullptr || run.last_turn < next->last_turn) && placer_.wants(id)) next = &run;
     }
     if (next == nullptr) break;
     if (!send_in_stripe(*next)) send_piece(*next);
@@ -158,7 +163,10 @@ void Waitlist::pump() {
 
 Instant Waitlist::next_pump() const {
   Instant next = leavers_.empty() ? Instant::max() : leavers_.begin()->first.first + kQueueSlack;
-  for (const auto& [id, run] : runs_) next = std::min(next, run.is_gathering ? run.gap_ends : next);
+  for (const auto& [id, run] : runs_) {
+    if (run.is_gathering) next = std::min(next, run.gap_ends);
+    if (run.leaves_by != Instant()) next = std::min(next, run.leaves_by);
+  }
   return next;
 }
 

@@ -27,6 +27,7 @@ class Waitlist {
     std::function<void()> fetch;                                           // Asks its rank for the bytes.
     std::function<void(bool has_left)> shrink = [](bool /*has_left*/) {};  // Asks it for fewer.
     Instant heard;                                                         // When its rank last showed life.
+    Instant leaves_by;  // Until then, a small one waits for company.
 
     // The Waitlist's own.
     std::optional<Inbox<Result<Receipts>>> placed;
@@ -74,6 +75,7 @@ class Waitlist {
     uint64_t bytes = 0;  // Of all three.
     uint64_t ready_bytes = 0;
     Blocks may_shrink;  // Of those, the ones that have not been asked to.
+    Instant leaves_by;  // The earliest of theirs, and zero once that has come.
     uint64_t last_turn = 0;
     std::vector<std::weak_ptr<Striping>> stripes;  // Their blocks own them.
     Instant gap_ends = Instant::min();             // After the last record for a stripe.
