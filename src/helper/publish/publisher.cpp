@@ -7,28 +7,8 @@ namespace {
 
 constexpr Duration kStagger = 250ms;  // How much longer each member waits than the one before it.
 constexpr Duration kLongestBackOff = 5s;
-constexpr Duration kPollPatience = 2s;  // For a quorum, without which nothing can be learnt.
-constexpr Duration kSecondAnswerWait = 250ms;
 constexpr Duration kSecondLook = 2s;
-constexpr Duration kStragglerWait = 20ms;
-constexpr Duration kLongestDeference = 8s;
-constexpr Duration kDeferencePerBlock = 100us;  // Three assemblers of a wide step only slow each other.
-constexpr Duration kPausePerVote =
-    10us;  // Between looks at a wide step, so that they take little of the loop.
-constexpr int kPollsBeforeFinishing = 5;
 constexpr size_t kMostStepsAtOnce = 24;  // A step takes about so many requests to S3 in a row.
-constexpr size_t kFinishers = 64;
-constexpr size_t kSampleBlocks = 32;
-constexpr size_t kMostBlocksAtOnce = 8192;
-constexpr size_t kPageBlocks = 2048;  // Each message of another run may wait behind a page of each member.
-
-// A plug-in that hangs holds up any assembler for its time limit, so a second one would gain nothing.
-Duration longest_deference(const Declaration& declaration) {
-  int64_t plugins = 0;
-  for (const FieldSpec& field : declaration.fields) plugins += std::ssize(field.plugins);
-  return kLongestDeference + kDeferencePerBlock * declaration.slot_count() +
-         1s * AnalysisOptions().plugin_seconds * plugins;
-}
 
 std::vector<BlockDigest> digests_of(std::span<const Vote> votes) {
   std::vector<BlockDigest> blocks;
@@ -37,20 +17,11 @@ std::vector<BlockDigest> digests_of(std::span<const Vote> votes) {
   return blocks;
 }
 
-SomeBlocks not_chosen(StepIndex step, std::span<const Vote> votes) {
-  SomeBlocks blocks{step, {}};
-  for (const Vote& vote : votes) {
-    if (!vote.synced) blocks.slots.push_back(vote.slot);
-  }
-  return blocks;
-}
-
 }  // namespace
 
 Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRef run,
                      std::shared_ptr<Member> member, std::function<void()> on_rest)
     : node_(node),
-      proposer_(proposer),
       assembler_(assembler),
       run_(std::move(run)),
       member_(std::move(member)),
@@ -61,6 +32,10 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
       leading_(position_ == 0),
       oldest_(member_->acceptor().published()),
       clock_(member_->run(), oldest_),
+      learner_(
+          node, proposer, run_, *member_, position_,
+          {[this] { return leading_; }, [this](StepIndex published) { announce({.published = published}); }}),
+      early_flush_(node, assembler.flusher(), run_, *member_),
       news_(node.loop.now()),
       not_before_(news_),
       changed_(node.loop) {
@@ -76,7 +51,7 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
       {std::bind_front(&Publisher::on_change, this), std::bind_front(&Publisher::on_handoff, this)});
   scope_.spawn(this->run());
   if (leading_ && !is_full(oldest_))
-    watch_filling(oldest_);  // A ledger that has moved may get no more votes.
+    early_flush_.watch_filling(oldest_);  // A ledger that has moved may get no more votes.
 }
 
 Publisher::~Publisher() {
@@ -86,9 +61,7 @@ Publisher::~Publisher() {
   member_->handle(member_event::Assembling{false});
 }
 
-bool Publisher::is_full(StepIndex step) const {
-  return member_->acceptor().votes_in(step) == run_->declaration.blocks_in(step);
-}
+bool Publisher::is_full(StepIndex step) const { return has_all_votes(*member_, *run_, step); }
 
 void Publisher::on_change(StepIndex step) {
   const StepIndex published = member_->acceptor().published();
@@ -97,64 +70,20 @@ void Publisher::on_change(StepIndex step) {
   if (std::exchange(oldest_, published) != published) {
     stuck_ = false;
     note_assembling();
-    deferring_since_.reset();
+    learner_.stop_deferring();
     on_rest_();
     leading_ = lead_.rank_of(position_) == 0;
-    flushed_ahead_.erase(flushed_ahead_.begin(), flushed_ahead_.lower_bound(published));
-    filling_.erase(filling_.begin(), filling_.lower_bound(published));
+    early_flush_.forget_before(published);
   }
-  if (leading_ && step >= published && !is_full(step)) watch_filling(step);
+  if (leading_ && step >= published && !is_full(step)) early_flush_.watch_filling(step);
   if (step == published) {
     news_ = not_before_ = node_.loop.now();
     back_off_ = 0ms;
     lost_since_.reset();
-  } else if (leading_ && step > published && is_full(step) && flushed_ahead_.insert(step).second) {
-    flush_ahead(step);
+  } else if (leading_ && step > published && is_full(step)) {
+    early_flush_.flush_ahead(step);
   }
   changed_.ring();
-}
-
-void Publisher::watch_filling(StepIndex step) {
-  const size_t least = assembler_.flusher().least_for_a_round();
-  if (member_->acceptor().votes_in(step) < least) return;
-  Filling& filling = filling_.try_emplace(step, Filling{FinishedHolders(least)}).first->second;
-  if (!std::exchange(filling.watched, true)) scope_.spawn(flush_early(step));
-}
-
-// Lets packs be written while their step fills, or waits for a straggler. Ends when no more votes come.
-Task<> Publisher::flush_early(StepIndex step) {
-  for (size_t seen = 0; filling_.contains(step) && !is_full(step);) {
-    const std::vector<Vote> votes = member_->acceptor().votes_of(step);
-    const std::vector<const Vote*> finished = filling_.at(step).holders.take(votes);
-    if (!finished.empty()) {
-      node_.count("blocks_flushed_early", finished.size());
-      flush(step, finished);
-    }
-    if (std::exchange(seen, votes.size()) == votes.size()) {
-      filling_.at(step).watched = false;
-      break;
-    }
-    co_await sleep(node_.loop, std::max<Duration>(kLull, kPausePerVote * std::ssize(votes)));
-  }
-}
-
-// Lets the packs of later steps be written while earlier ones are published.
-void Publisher::flush_ahead(StepIndex step) {
-  const std::vector<Vote> votes = member_->acceptor().votes_of(step);
-  const auto filling = filling_.find(step);
-  flush(step,
-        filling == filling_.end() ? FinishedHolders(0).rest(votes) : filling->second.holders.rest(votes));
-}
-
-// Nobody waits for the outcome: the assembler asks for whatever it does not find.
-void Publisher::flush(StepIndex step, std::span<const Vote* const> votes) {
-  Flusher& flusher = assembler_.flusher();
-  scope_.spawn(send(flusher.plan({run_->declaration.id, step}, votes, {},
-                                 is_full(step) ? Need::kComplete : Need::kFilling)));
-}
-
-Task<> Publisher::send(std::vector<FlushOrder> orders) {
-  co_await assembler_.flusher().flush(std::move(orders));
 }
 
 Duration Publisher::quiet_for(StepIndex step) const {
@@ -178,7 +107,7 @@ Task<> Publisher::run() {
     const StepIndex step = oldest_;
     co_await publish_from(step);
     if (news_ != news || oldest_ != step) continue;
-    back_off_ = std::clamp(back_off_ * 2, kStagger, deferring_since_ ? 2 * kStagger : kLongestBackOff);
+    back_off_ = std::clamp(back_off_ * 2, kStagger, learner_.defers() ? 2 * kStagger : kLongestBackOff);
     not_before_ = node_.loop.now() + back_off_;
   }
 }
@@ -232,7 +161,7 @@ void Publisher::note_assembling() {
 Task<> Publisher::try_step(Attempt& attempt) {
   const StepIndex step = attempt.step;
   attempt.times.mark(StageTimes::kQueue);
-  std::optional<std::vector<Vote>> votes = co_await learn(step);
+  std::optional<std::vector<Vote>> votes = co_await learner_.learn(step);
   attempt.times.mark(StageTimes::kVotes);
   if (!votes || step < oldest_) procession_->cut(step);
   const bool goes_on = co_await procession_->reach(Procession::Gate::kComplete, step);
@@ -304,122 +233,6 @@ void Publisher::announce(Published notice) {
     node_.rpc.tell(node_.peers.link(other.address), notice);
   }
   member_->handle(member_event::Advanced{notice.published});
-}
-
-// Gives the step's full set of decided votes, if it has one and this member is the one to publish it.
-Task<std::optional<std::vector<Vote>>> Publisher::learn(StepIndex step) {
-  if (!leading_ || !is_full(step)) {  // Most such polls find it incomplete or taken, which a few votes show.
-    const SomeBlocks sample = sample_of_lacking(step);
-    const std::optional<std::vector<Vote>> seen = co_await look(step, sample);
-    if (!seen || seen->size() < sample.slots.size()) co_return std::nullopt;
-  }
-  std::optional<std::vector<Vote>> votes = co_await look_at_all(step);
-  if (!votes || votes->size() < run_->declaration.blocks_in(step)) co_return std::nullopt;
-  for (int polls = 1;; ++polls) {
-    const SomeBlocks undecided = not_chosen(step, *votes);
-    if (undecided.slots.empty()) co_return votes;
-    if (polls == kPollsBeforeFinishing) break;
-    co_await sleep(node_.loop, 1ms * (1 << polls));  // Most likely a sync is in flight.
-    const std::optional<std::vector<Vote>> newer = co_await look(step, undecided);
-    if (!newer) co_return std::nullopt;
-    for (const Vote& vote : *newer) {
-      if (vote.synced) *std::ranges::lower_bound(*votes, vote.slot, {}, &Vote::slot) = vote;
-    }
-  }
-  const bool finished = co_await finish_votes(*votes);
-  if (!finished) co_return std::nullopt;
-  co_return votes;
-}
-
-// Spread evenly: if blocks come in order, the first that this member lacks are those that the others have.
-SomeBlocks Publisher::sample_of_lacking(StepIndex step) const {
-  SomeBlocks sample{step, {}};
-  const std::vector<Slot> lacking = member_->acceptor().lacking(step, run_->declaration.slots_in(step));
-  const size_t count = std::min(lacking.size(), kSampleBlocks);
-  for (size_t i = 1; i <= count; ++i) sample.slots.push_back(lacking[i * lacking.size() / count - 1]);
-  return sample;
-}
-
-// A wide step in one message would hold up every other run. It stops at a page that is incomplete.
-Task<std::optional<std::vector<Vote>>> Publisher::look_at_all(StepIndex step) {
-  if (step == oldest_ && run_->declaration.blocks_in(step) <= kMostBlocksAtOnce)
-    co_return co_await look(step, std::nullopt);
-  const std::vector<Slot> slots = run_->declaration.slots_in(step);
-  std::vector<Vote> votes;
-  for (size_t first = 0; first < slots.size() && votes.size() == first; first += kPageBlocks) {
-    const std::span<const Slot> some =
-        std::span(slots).subspan(first, std::min(kPageBlocks, slots.size() - first));
-    const SomeBlocks page{step, {some.begin(), some.end()}};
-    std::optional<std::vector<Vote>> seen = co_await look(step, page);
-    if (!seen) co_return std::nullopt;
-    std::ranges::move(*seen, std::back_inserter(votes));
-  }
-  co_return votes;
-}
-
-// The members' merged votes in the step. Nothing if it is published, or another member is at it.
-Task<std::optional<std::vector<Vote>>> Publisher::look(StepIndex step, std::optional<SomeBlocks> only) {
-  const MemberStates states = co_await poll(step, std::move(only));
-  const MergedLedger merged = merge_states(states, run_->ledger.quorum());
-  const auto lags = [&](const auto& state) { return state && state->published < merged.published; };
-  if (std::ranges::any_of(states, lags)) announce({.published = merged.published});
-  if (merged.published > step) co_return std::nullopt;
-  if (std::ranges::any_of(states, [](const auto& state) { return state && state->assembling; })) {
-    if (!deferring_since_) deferring_since_ = node_.loop.now();
-    if (node_.loop.now() - *deferring_since_ < longest_deference(run_->declaration)) co_return std::nullopt;
-  }
-  const std::span<const Vote> seen = votes_in_step(merged, step);
-  co_return std::vector<Vote>(seen.begin(), seen.end());
-}
-
-Task<MemberStates> Publisher::poll(StepIndex step, std::optional<SomeBlocks> only) {
-  const std::vector<Identity>& members = run_->ledger.members;
-  const Inbox<Answer<LedgerState>> answers(node_.loop);
-  const Instant began = node_.loop.now();
-  for (size_t i = 0; i < members.size(); ++i) {
-    const ReadLedger request{.to = {member_->run(), config(), members[i].id}, .most_steps = 1, .only = only};
-    if (i != position_) node_.ask(members[i].address, request, kPollPatience, answers, i);
-  }
-  MemberStates states(members.size());
-  Instant deadline = Instant::max();
-  for (size_t awaited = members.size() - 1, heard = 1; awaited > 0; --awaited) {
-    std::optional<Answer<LedgerState>> answer = co_await answers.until(deadline);
-    if (!answer) break;
-    if (!answer->result || answer->result->standing == Standing::kWiped) continue;
-    const bool enough = only ? answer->result->votes.size() >= only->slots.size() : leading_ && is_full(step);
-    if (++heard >= run_->ledger.quorum())
-      deadline = std::max(node_.loop.now() + kStragglerWait, enough ? began : began + kSecondAnswerWait);
-    states[answer->from] = std::move(*answer->result);
-  }
-  states[position_] = only ? member_->state(*only) : member_->state(1);
-  states[position_]->assembling = false;
-  co_return states;
-}
-
-// Decides the registers whose votes do not prove a value chosen. Some rank committed each of them.
-Task<bool> Publisher::finish_votes(std::vector<Vote>& votes) {
-  const Inbox<bool> done(node_.loop);
-  size_t next = 0;
-  Scope finishers;
-  for (size_t i = 0; i < kFinishers; ++i) finishers.spawn(finish_in_turn(votes, next, done));
-  for (size_t awaited = kFinishers; awaited > 0; --awaited) {
-    const bool finished = co_await done;
-    if (!finished) co_return false;
-  }
-  co_return true;
-}
-
-Task<> Publisher::finish_in_turn(std::vector<Vote>& votes, size_t& next, Inbox<bool> done) {
-  while (next < votes.size()) {
-    Vote& vote = votes[next++];
-    if (vote.synced) continue;
-    const BlockName block{member_->run(), vote.step, vote.slot};
-    const Result<Decision> decision = co_await proposer_.finish(block, node_.loop.now() + 2s);
-    if (!decision || decision->kind != Decision::Kind::kChosen) co_return done.push(false);
-    node_.count("half_accepted_register_finished");
-    vote.digest = decision->binding.digest;
-  }
-  done.push(true);
 }
 
 }  // namespace tp

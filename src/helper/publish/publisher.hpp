@@ -1,16 +1,13 @@
 // A ledger member's watch on its run's oldest unpublished step. The leader publishes it at once, and
-// the others back it up. Each polls the rest, because it may hold only two thirds of a full ledger.
-// The leader prepares the complete steps behind that one meanwhile.
+// the others back it up. The leader prepares the complete steps behind that one meanwhile.
 #pragma once
 
 #include <deque>
 
-#include "helper/ledger/member.hpp"
-#include "helper/ledger/proposer.hpp"
-#include "helper/ledger/rules.hpp"
 #include "helper/publish/assembler.hpp"
-#include "helper/publish/finished_holders.hpp"
+#include "helper/publish/early_flush.hpp"
 #include "helper/publish/lead.hpp"
+#include "helper/publish/learner.hpp"
 
 namespace tp {
 
@@ -25,11 +22,6 @@ class Publisher {
   [[nodiscard]] ConfigId config() const { return member_->config(); }
 
  private:
-  struct Filling {
-    FinishedHolders holders;
-    bool watched = false;  // By flush_early().
-  };
-
   // One step of a procession.
   struct Attempt {
     StepIndex step = 0;
@@ -41,11 +33,6 @@ class Publisher {
   };
 
   void on_change(StepIndex step);
-  void watch_filling(StepIndex step);
-  Task<> flush_early(StepIndex step);
-  void flush_ahead(StepIndex step);
-  void flush(StepIndex step, std::span<const Vote* const> votes);
-  Task<> send(std::vector<FlushOrder> orders);
   [[nodiscard]] bool is_full(StepIndex step) const;
   [[nodiscard]] Instant next_poll() const;
   Task<> run();
@@ -56,18 +43,10 @@ class Publisher {
   void note_visible(Attempt& attempt);
   void note_problem(Result<Publication> publication);
   void note_assembling();
-  Task<std::optional<std::vector<Vote>>> learn(StepIndex step);
-  [[nodiscard]] SomeBlocks sample_of_lacking(StepIndex step) const;
-  Task<std::optional<std::vector<Vote>>> look_at_all(StepIndex step);
-  Task<std::optional<std::vector<Vote>>> look(StepIndex step, std::optional<SomeBlocks> only);
-  Task<MemberStates> poll(StepIndex step, std::optional<SomeBlocks> only);
-  Task<bool> finish_votes(std::vector<Vote>& votes);
-  Task<> finish_in_turn(std::vector<Vote>& votes, size_t& next, Inbox<bool> done);
   void announce(Published notice);
   void on_handoff(const Handoff& news);
 
   Node& node_;
-  Proposer& proposer_;
   Assembler& assembler_;
   RunRef run_;
   std::shared_ptr<Member> member_;
@@ -78,12 +57,11 @@ class Publisher {
   bool stuck_ = false;    // The oldest step can never publish.
   StepIndex oldest_ = 0;
   StepClock clock_;
-  std::set<StepIndex> flushed_ahead_;
-  std::map<StepIndex, Filling> filling_;
+  Learner learner_;
+  EarlyFlush early_flush_;
   Instant news_;  // The last about the oldest step.
   Instant not_before_;
   Duration back_off_{0};
-  std::optional<Instant> deferring_since_;
   std::optional<Instant> lost_since_;  // Blocks of the oldest step.
   ProcessionRef procession_;           // The last one.
   std::deque<Attempt> under_way_;      // Its steps, until they are announced.
