@@ -56,7 +56,6 @@ def test_a_run_that_is_archived_before_it_is_idle_is_listed_once_it_is_back(make
     expect(lambda: pool.status()["simulations"], 3, "its unpublished block is not shown")
 
 
-@known("it counts the helper that joined by hand as its own")
 def test_a_pool_that_follows_its_load_restarts_a_helper_though_another_has_joined(make_pool, tmp_path):
     def active():
         return {one["id"]: one["pid"] for one in brief(pool)["helpers"] if one["state"] == "active"}

@@ -33,10 +33,10 @@ Result<> run(const Options& options) {
   scaling::Resize resize = [&](int size, const PoolStatus& /*pool*/) {
     return local::follow_load(file, size);
   };
-  scaling::Revive revive;
+  scaling::Revival revival;
   if (options.local) {
-    revive = [&] { return local::revive(file); };
     const local::PoolFolder folder(file);
+    revival = {[folder] { return local::has_a_dead_process(folder); }, [&] { return local::revive(file); }};
     local::end_with_folder(folder, folder.autoscaler());
   } else {
     if (options.hook.empty())
@@ -49,7 +49,7 @@ Result<> run(const Options& options) {
     };
   }
   StopSignals::block();
-  return scaling::follow(file, options.limits, resize, revive, StopSignals::arrives_within);
+  return scaling::follow(file, options.limits, resize, revival, StopSignals::arrives_within);
 }
 
 Action define(CLI::App& app) {

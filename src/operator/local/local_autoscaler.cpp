@@ -27,13 +27,14 @@ Result<> restart_autoscaler(const PoolFolder& folder) {
 
 void stop_autoscaler(const PoolFolder& folder) { kill_holders({folder.autoscaler()}); }
 
+bool has_a_dead_process(const PoolFolder& folder) {
+  return std::ranges::any_of(folder.process_folders(),
+                             [](const std::filesystem::path& home) { return !folder_holder(home); });
+}
+
 Result<> revive(const std::filesystem::path& dir) {
   PoolFolder folder(dir);
-  return folder.load_settings().and_then([&] {
-    const auto runs = [](const std::filesystem::path& home) { return folder_holder(home).has_value(); };
-    return std::ranges::all_of(folder.process_folders(), runs) ? Result<>()
-                                                               : follow_load(dir, folder.settings.helpers);
-  });
+  return folder.load_settings().and_then([&] { return follow_load(dir, folder.settings.helpers); });
 }
 
 }  // namespace tp::local

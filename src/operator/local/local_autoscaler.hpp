@@ -11,7 +11,8 @@ Result<> restart_autoscaler(const PoolFolder& folder);
 // It may be in the middle of a resize, which the next command finishes.
 void stop_autoscaler(const PoolFolder& folder);
 
-// For the autoscaler: brings the pool back to its latest size, if any of its processes has died.
+// These two are for the autoscaler. The second brings the pool back to its latest size.
+bool has_a_dead_process(const PoolFolder& folder);
 Result<> revive(const std::filesystem::path& dir);
 
 }  // namespace tp::local

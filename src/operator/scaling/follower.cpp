@@ -38,9 +38,10 @@ class Follower {
     resizing_ = std::async(std::launch::async, resize_, size, survey.pool);
   }
 
-  void call(const Revive& revive) {
-    if (resize_has_ended() && Instant::clock::now() - ended_ >= kRevivalPause)
-      resizing_ = std::async(std::launch::async, revive);
+  void revive(const Revival& revival) {
+    if (!resize_has_ended() || Instant::clock::now() - ended_ < kRevivalPause || !revival.is_needed()) return;
+    spdlog::info("restarting the processes that have died");
+    resizing_ = std::async(std::launch::async, revival.run);
   }
 
  private:
@@ -89,7 +90,7 @@ Load load_of(const Survey& survey, const Activity& activity) {
 }
 
 Result<> follow(const std::filesystem::path& pool_file, const Limits& limits, const Resize& resize,
-                const Revive& revive, const StopsWithin& stops_within) {
+                const Revival& revival, const StopsWithin& stops_within) {
   Result<Surveyor> surveyor = Surveyor::open(pool_file);
   if (!surveyor) return fail(surveyor.error());
   spdlog::info("keeping the pool between {} and {} helpers", limits.least, limits.most);
@@ -100,7 +101,7 @@ Result<> follow(const std::filesystem::path& pool_file, const Limits& limits, co
     if (survey && !survey->pool.doubt.empty())
       survey = fail(Code::kUnavailable, "the list of helpers may be old, since {}", survey->pool.doubt);
     if (survey) follower.take(*survey);
-    if (!survey && revive) follower.call(revive);
+    follower.revive(revival);
     if (std::exchange(answered, survey.has_value()) && !survey)
       spdlog::warn("waiting for the pool: {}", survey.error().message);
   } while (!stops_within(kSurveyPeriod));
