@@ -70,6 +70,17 @@ TEST_F(BearingTest, SoDoesTheWeakestBlock) {
   EXPECT_THAT(alerts(), testing::ElementsAre(testing::HasSubstr("yet to be copied")));
 }
 
+TEST_F(BearingTest, ABlockWithNoHolderLeftBearsNothingAndIsAnAlertOnceItHasBeenLookedFor) {
+  start("abcde");
+  pool.failures = 1;
+  reports[3] = {.gauges = {{"blocks_sought", 1}}};
+  EXPECT_EQ(borne(), std::pair(0, 0));
+  EXPECT_THAT(alerts(), testing::IsEmpty());
+  reports[3] = {.gauges = {{"blocks_missing", 1}}};
+  EXPECT_EQ(borne(), std::pair(0, 0));
+  EXPECT_THAT(alerts(), testing::ElementsAre(testing::HasSubstr("out of reach")));
+}
+
 TEST_F(BearingTest, HoldersMayNotHaveMissedAPartnerUntilItsLeaseEnds) {
   start("abcdefgh");
   reports[0].reset();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "helper/core/accountant.hpp"
+#include "helper/core/block_search.hpp"
 #include "helper/core/commit_desk.hpp"
 #include "helper/core/front_desk.hpp"
 #include "helper/core/health_desk.hpp"
@@ -54,9 +55,10 @@ class Helper::Parts {
       const FailureSetting now = std::max(given, node_.directory.failures_entry().setting);
       if (known < now) tell(known = now);
     });
-    node_.rpc.serve<GetHelperReport>(
-        Access::kPoolKey,
-        [this](GetHelperReport /*request*/, const Caller& caller) { caller.reply(report()); });
+    node_.rpc.serve<GetHelperReport>(Access::kPoolKey,
+                                     [this](GetHelperReport /*request*/, const Caller& caller) {
+                                       search_.refresh([this, caller] { caller.reply(report()); });
+                                     });
     proof_.observe([this] {
       if (proof_.refusal()) give_up(*proof_.refusal());
     });
@@ -91,6 +93,8 @@ class Helper::Parts {
                      {"exposed_bytes", exposure.bytes},
                      {"exposed_seconds", to_seconds(now - std::min(now, exposure.since))},
                      {"records_bear", depot_.bears()},
+                     {"blocks_missing", search_.missing()},
+                     {"blocks_sought", search_.sought()},
                      {"cached_bytes", depot_.cached_bytes()},
                      {"staging_full", depot_.full()},
                      {"store_failing", depot_.store_failing()},
@@ -169,6 +173,7 @@ class Helper::Parts {
   CommitDesk commit_desk_;
   FrontDesk front_desk_;
   OperatorDesk operator_desk_;
+  BlockSearch search_{node_, members_, depot_.holdings(), depot_.stripes()};
   ServiceCheck service_check_;
   HealthDesk health_desk_{node_};
   Accountant accountant_{node_};

@@ -37,6 +37,7 @@ class Depot {
   [[nodiscard]] const char* drain_obstacle() const;
 
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
+  [[nodiscard]] const Stripes& stripes() const { return stripes_; }
   [[nodiscard]] uint64_t held_bytes() const { return holdings_.held_bytes() + stripes_.held_bytes(); }
   [[nodiscard]] uint64_t cached_bytes() const { return holdings_.cached_bytes(); }
   [[nodiscard]] Exposed exposure() const { return repair_.exposure(); }

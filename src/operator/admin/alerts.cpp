@@ -57,8 +57,7 @@ std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports
     alerts.push_back("etcd takes no writes, so new runs and resizes wait: " + services->etcd_error);
   if (services && !services->etcd_members_error.empty())
     alerts.push_back("etcd has members that do not answer: " + services->etcd_members_error);
-  const auto finds_store_full = [](const auto& report) { return report && gauge(*report, "store_full") > 0; };
-  if (std::ranges::any_of(reports, finds_store_full))
+  if (has_any(reports, "store_full"))
     alerts.emplace_back(
         "The store is full, so publishing waits. Delete steps with `tidepool rm`, or enlarge it");
   if (services && !services->store_error.empty())
@@ -86,6 +85,9 @@ std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports
   add_helpers(alerts, failing, "unable to write to the store");
   add_helpers(alerts, full, "out of staging space");
   add_helpers(alerts, ailing, "with a failing disk, to be replaced");
+  if (has_any(reports, "blocks_missing"))
+    alerts.emplace_back(
+        "Saved blocks are out of reach. Bring back the helpers that hold them, or have them sent again");
   if (const Exposure exposure = exposure_of(reports);
       exposure.bytes > 0 && exposure.seconds >= kLongExposure) {
     alerts.push_back(fmt::format(

@@ -64,6 +64,10 @@ Bearing bearing_of(const PoolStatus& pool, const HelperReports& reports) {
     if (helper.state == HelperState::kActive) usable[helper.id] = helper.domain;
   }
   Bearing bearing{pool.failures, pool.failures, pool.failures};
+  if (has_any(reports, "blocks_missing"))
+    lower(bearing, 0, 0, "saved blocks were found neither on a helper that answers nor in the store");
+  if (has_any(reports, "blocks_sought"))
+    lower(bearing, 0, 0, "saved blocks of helpers that have gone are still being looked for");
   const size_t needed = quorum_to_bear(pool.failures);
   const size_t domains = domain_sizes(usable).size();
   lower(bearing, beyond(usable.size(), needed), beyond(domains, needed),

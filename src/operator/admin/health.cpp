@@ -233,4 +233,8 @@ double gauge(const HelperReport& report, const std::string& name) {
   return found == report.gauges.end() ? 0 : found->second;
 }
 
+bool has_any(const HelperReports& reports, const std::string& name) {
+  return std::ranges::any_of(reports, [&](const auto& report) { return report && gauge(*report, name) > 0; });
+}
+
 }  // namespace tp

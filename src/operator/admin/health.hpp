@@ -67,5 +67,7 @@ RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<R
 
 // 0 if the report has none of that name.
 double gauge(const HelperReport& report, const std::string& name);
+// True if that gauge is above 0 in some report.
+bool has_any(const HelperReports& reports, const std::string& name);
 
 }  // namespace tp
