@@ -27,6 +27,18 @@ TEST(StagingSpace, EachUserLeavesRoomForTheNext) {
   EXPECT_LT(space.used, Filling::kTotal);
 }
 
+TEST(StagingSpace, SoTheyDoOnADiskThatIsSmallerThanTheLimit) {
+  constexpr uint64_t kLimit = 1'000'000;
+  std::map<std::string, uint64_t> held;
+  StagingSpace space{kLimit, kLimit, [&] { return held; }, 1000, [](uint64_t room) { return room / 8; }};
+  for (const char* user : {"ann", "bo", "cy"}) {
+    for (; space.takes(user, 1); --space.free_on_disk) ++held[user];
+  }
+  EXPECT_NEAR(held["ann"], 700, 1);
+  EXPECT_NEAR(held["bo"], 210, 2);
+  EXPECT_NEAR(held["cy"], 63, 2);
+}
+
 TEST(StagingSpace, TheLastPartOutlastsTheRepairOfALargeUsersRecords) {
   Filling space{{{"ann", 13'000}}, 13'000};
   EXPECT_EQ(space.take_all("ann"), 1.3);

@@ -38,8 +38,10 @@ class Journal {
   // Bytes of the disk that its entries keep from reuse, or will once they are written. A few small entries
   // may keep much. Its files never take more than the most that this has been, and one segment.
   [[nodiscard]] virtual uint64_t footprint() const = 0;
-  // True if its file system, which the store may share, has only a reserve left. It may lag a little.
-  [[nodiscard]] virtual bool is_short_of_space() { return false; }
+  // What its file system, which others may share, has free beyond a reserve. It may lag a little.
+  [[nodiscard]] virtual uint64_t room_on_disk() { return kEndlessRoom; }
+  [[nodiscard]] bool is_short_of_space() { return room_on_disk() == 0; }
+  static constexpr uint64_t kEndlessRoom = uint64_t{1} << 62;
 };
 
 }  // namespace tp

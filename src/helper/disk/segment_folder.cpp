@@ -90,11 +90,12 @@ Result<SegmentFolder::Recovered> SegmentFolder::recover(Salt segment) const {
   return recovered;
 }
 
-bool SegmentFolder::is_short_of_space() const {
+uint64_t SegmentFolder::room() const {
   constexpr uint64_t kReserveBytes = uint64_t{256} << 20;
   struct statvfs space {};
-  return ::fstatvfs(folder_->number(), &space) == 0 && space.f_bavail < space.f_blocks / 8 &&
-         space.f_bavail * space.f_frsize < kReserveBytes;
+  if (::fstatvfs(folder_->number(), &space) != 0 || space.f_blocks == 0) return Journal::kEndlessRoom;
+  const uint64_t free_bytes = std::min(space.f_bavail * space.f_frsize, Journal::kEndlessRoom);
+  return free_bytes - std::min({free_bytes, space.f_blocks / 8 * space.f_frsize, kReserveBytes});
 }
 
 uint64_t SegmentFolder::fitting_segment_bytes(uint64_t wanted) const {

@@ -24,8 +24,8 @@ class SegmentFolder {
   [[nodiscard]] Result<Buffer> read(const Place& place) const;
   [[nodiscard]] Result<> probe(const Place& place) const;
   void remove(Salt segment) const;
-  // True if less than an eighth of the file system is free, and less than 256 MiB.
-  [[nodiscard]] bool is_short_of_space() const;
+  // What is free beyond an eighth of the file system, or beyond 256 MiB if that is less.
+  [[nodiscard]] uint64_t room() const;
   // A segment's room comes back only once all its records are in the store, which may share the disk. So what
   // is kept free must have room for a segment of each helper.
   [[nodiscard]] uint64_t fitting_segment_bytes(uint64_t wanted) const;

@@ -73,7 +73,7 @@ class SegmentJournal final : public Journal {
   void probe(EntryId entry, std::function<void(Result<>)> done) override;
   void release(EntryId entry) override { catalog_.release(entry); }
   [[nodiscard]] uint64_t footprint() const override { return catalog_.footprint() + waiting_bytes_; }
-  [[nodiscard]] bool is_short_of_space() override;
+  [[nodiscard]] uint64_t room_on_disk() override;
 
  private:
   // With the mutex held.
@@ -99,7 +99,7 @@ class SegmentJournal final : public Journal {
   bool opened_ = false;
   Instant next_look_at_space_;
   std::atomic<bool> looking_at_space_ = false;
-  std::atomic<bool> short_of_space_ = false;
+  std::atomic<uint64_t> room_ = 0;
 
   std::mutex mutex_;
   std::deque<Append> waiting_;
@@ -157,21 +157,21 @@ Result<> SegmentJournal::recover() {
     catalog_.note_final_size(segment, file_bytes.at(segment));
     if (!unreadable_.contains(segment)) catalog_.let_go(segment);
   }
-  short_of_space_ = folder_.is_short_of_space();
+  room_ = folder_.room();
   opened_ = true;
   return {};
 }
 
-bool SegmentJournal::is_short_of_space() {
+uint64_t SegmentJournal::room_on_disk() {
   if (loop_.now() >= next_look_at_space_ && !looking_at_space_.exchange(true)) {
     next_look_at_space_ = loop_.now() + kLookAtSpaceInterval;
     readers_.add([this] {
-      short_of_space_ = folder_.is_short_of_space();
-      catalog_.keep_spares(!short_of_space_);
+      room_ = folder_.room();
+      catalog_.keep_spares(room_ > 0);
       looking_at_space_ = false;
     });
   }
-  return short_of_space_;
+  return room_;
 }
 
 void SegmentJournal::append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) {
@@ -225,7 +225,7 @@ void SegmentJournal::write_next_group() {
   // Before the appends are answered, or a fast sender could use up what is kept free between two looks.
   if (bytes_since_look_ >= kLookAtSpaceBytes) {
     bytes_since_look_ = 0;
-    if (folder_.is_short_of_space()) short_of_space_ = true;
+    room_ = folder_.room();
   }
   const std::lock_guard lock(mutex_);
   if (!syncing_ && !round_->appends.empty()) start_syncs();

@@ -113,6 +113,9 @@ class Holdings {
   [[nodiscard]] const std::map<RunId, uint64_t>& held_by_run() const { return held_by_run_; }
   // How much new records may take in all, and how much of that is left before it is full().
   [[nodiscard]] std::pair<uint64_t, uint64_t> room_for_new() const;
+  // The part of so much room that new records leave to repairs and drains.
+  [[nodiscard]] uint64_t reserve_of(uint64_t room) const;
+  [[nodiscard]] uint64_t room_on_disk() const { return journal_.room_on_disk(); }
   [[nodiscard]] uint64_t cached_bytes() const { return cached_bytes_; }
 
   std::function<void(Held&)> on_recovered = [](Held& /*held*/) {};
@@ -122,8 +125,6 @@ class Holdings {
   [[nodiscard]] uint64_t disk_limit() const { return journal_.is_short_of_space() ? 0 : disk_limit_; }
   [[nodiscard]] uint64_t intake_limit() const { return disk_limit() / 8 * 7; }
   [[nodiscard]] uint64_t disk_bytes() const { return std::max(held_bytes_, journal_.footprint()); }
-  // The part of so much room that new records leave to repairs and drains.
-  [[nodiscard]] uint64_t reserve_of(uint64_t room) const;
   // The second is true if it was not held before.
   std::pair<HeldRef, bool> emplace(const Record& record, uint64_t encoded_size);
   void note_synced(const HeldRef& held, Journal::EntryId entry);

@@ -66,9 +66,11 @@ Result<> Intake::check_room(const OfferPiece& offer, bool repairs, bool is_copy)
     return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
   }
   if (user.empty()) return {};
-  const auto [space, room] = depot_.holdings().room_for_new();
+  const Holdings& holdings = depot_.holdings();
+  const auto [space, room] = holdings.room_for_new();
   const StagingSpace staging{space, room - std::min(room, offered_bytes_[user]),
-                             std::bind_front(&Intake::held_by_user, this)};
+                             std::bind_front(&Intake::held_by_user, this), holdings.room_on_disk(),
+                             std::bind_front(&Holdings::reserve_of, &holdings)};
   if (staging.takes(user, std::reduce(offer.records.begin(), offer.records.end()))) return {};
   node_.count("pieces_over_share");
   depot_.note_refusal();

@@ -11,8 +11,22 @@ struct StagingSpace {
   uint64_t total_bytes = 0;
   uint64_t free_bytes = 0;
   std::function<std::map<std::string, uint64_t>()> held_by_user;
+  // The disk may fill first, and other helpers may share it.
+  uint64_t free_on_disk = UINT64_MAX;
+  std::function<uint64_t(uint64_t room)> kept_for_repairs;
 
   [[nodiscard]] bool takes(const std::string& user, uint64_t bytes) const {
+    return limit_takes(user, bytes) && disk_takes(user);
+  }
+
+ private:
+  [[nodiscard]] bool disk_takes(const std::string& user) const {
+    if (free_on_disk >= total_bytes) return true;
+    const uint64_t own = held_by_user()[user];
+    return free_on_disk > room_to_leave(total_bytes, own) + kept_for_repairs(own + free_on_disk);
+  }
+
+  [[nodiscard]] bool limit_takes(const std::string& user, uint64_t bytes) const {
     const uint64_t last_part = last_part_of(total_bytes);
     const uint64_t left = free_bytes - std::min(free_bytes, bytes);
     if (left > last_part) return true;
