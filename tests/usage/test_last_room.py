@@ -63,7 +63,6 @@ def test_room_is_kept_in_a_bucket(make_pool, monkeypatch):
             pool.kill()
 
 
-@known("no room is kept on a helper's disk that fills before its --staging-limit")
 def test_room_is_kept_on_a_small_staging_disk(disk, make_pool):
     pool = make_pool(0)
     pool.dir.mkdir()
@@ -79,6 +78,26 @@ def test_room_is_kept_on_a_small_staging_disk(disk, make_pool):
 @pytest.fixture
 def tight_pool(disk, make_pool):
     return make_pool(4, "--store", disk / "store", "--staging-limit", 32 * MIB)
+
+
+def test_a_user_who_fills_the_store_within_a_report_leaves_room(tight_pool):
+    with leaving_gaps(as_user(tight_pool, "ann")) as ann:
+        take_all_room(open_noise(ann))
+        await_full_store(tight_pool)
+        publish_a_step_of_another_user(tight_pool, timeout=60)
+
+
+def test_a_job_that_keeps_its_last_steps_goes_on_in_the_last_room(tight_pool):
+    """What it has waiting on the helpers must not count against what it may store."""
+    steps = 24
+    with leaving_gaps(as_user(tight_pool, "ann")) as ann, leaving_gaps(as_user(tight_pool, "bo")) as bo:
+        take_all_room(open_noise(ann))
+        await_full_store(tight_pool)
+        field = tidepool.Field(shape=BLOCK.shape, dtype="float32", blocks=1, lossless=True)
+        run = bo.open("rolling", fields={"f": field}, keep_last=4)
+        for step in range(steps):
+            wait_until(lambda: send(run, step, 0), timeout=60, what=f"room for step {step}")
+        tidepool.results(str(tight_pool.dir))["rolling"].wait(steps - 1, timeout=60)
 
 
 def test_windows_leave_room_for_others(tight_pool):

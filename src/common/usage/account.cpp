@@ -34,8 +34,16 @@ Allowance Account::answer(uint64_t helper, const UserReport& report, Instant now
   left -= std::min(left, promised_bytes_);
   reporter = {now, report.held_bytes, left / (2 * std::max<size_t>(helpers, 1))};
   promised_bytes_ += reporter.promised_bytes;
-  return {used, quota_bytes, space ? room_to_leave(space->total_bytes, used / shards) : 0,
-          reporter.promised_bytes};
+  return {used, quota_bytes, leaves_free(), reporter.promised_bytes,
+          is_tight(space) ? last_part_of(space->total_bytes) : 0};
+}
+
+// For when the user has taken all that they may. Their own writes and deletions do not change that, so no
+// helper's copy of it is ever too low.
+uint64_t Account::leaves_free() const {
+  if (!space) return 0;
+  if (!is_tight(space)) return last_part_of(space->total_bytes);
+  return room_to_leave(space->total_bytes, (stored_.value_or(0) / shards + space->free_bytes) / 5 * 4);
 }
 
 bool Allowances::note_active(const std::string& user, Instant now) {
@@ -84,6 +92,11 @@ std::optional<uint64_t> Allowances::leaves_free(const std::string& user) const {
   const auto known = users_.find(user);
   if (known == users_.end() || !known->second.allowance) return std::nullopt;
   return known->second.allowance->leaves_free_bytes;
+}
+
+uint64_t Allowances::last_part(const std::string& user) const {
+  const auto known = users_.find(user);
+  return known == users_.end() ? 0 : known->second.allowance.value_or(Allowance()).last_part_bytes;
 }
 
 }  // namespace tp

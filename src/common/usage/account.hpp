@@ -33,7 +33,8 @@ struct Allowance {
   std::optional<uint64_t> quota_bytes;
   uint64_t leaves_free_bytes = 0;  // On each shard.
   uint64_t report_after_bytes = UINT64_MAX;
-  MSGPACK_DEFINE(used_bytes, quota_bytes, leaves_free_bytes, report_after_bytes)
+  uint64_t last_part_bytes = 0;  // Of each shard, once the store is tight.
+  MSGPACK_DEFINE(used_bytes, quota_bytes, leaves_free_bytes, report_after_bytes, last_part_bytes)
 };
 
 // The accountant's. Between two measurements it goes by what helpers have taken.
@@ -44,7 +45,8 @@ class Account {
   [[nodiscard]] uint64_t used_bytes() const { return std::max(expected_, stored_.value_or(0)); }
 
   std::optional<uint64_t> quota_bytes;
-  std::optional<StoreSpace> space;  // Of the fullest shard, without what is not Tidepool's.
+  // Of the fullest shard, without what is not Tidepool's. If it is tight, note_stored() is of the same time.
+  std::optional<StoreSpace> space;
   size_t shards = 1;
   size_t helpers = 1;
 
@@ -54,6 +56,8 @@ class Account {
     uint64_t held_bytes = 0;
     uint64_t promised_bytes = 0;  // What it may take before it reports again.
   };
+
+  [[nodiscard]] uint64_t leaves_free() const;
 
   std::optional<uint64_t> stored_;
   uint64_t expected_ = 0;
@@ -78,6 +82,8 @@ class Allowances {
   [[nodiscard]] Result<> check_quota(const std::string& user) const;
   // Of the store. Nothing if that is not known yet.
   [[nodiscard]] std::optional<uint64_t> leaves_free(const std::string& user) const;
+  // What the user's steps must leave until they are next. 0 while the store has room.
+  [[nodiscard]] uint64_t last_part(const std::string& user) const;
 
  private:
   struct Known {

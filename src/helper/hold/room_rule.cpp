@@ -67,6 +67,13 @@ uint64_t ballast_for(const Declaration& declaration, double bytes_ahead) {
       std::min({kBallastRatio * bytes_ahead, kCopies * largest_step, kMostBallastBytes}));
 }
 
+Result<> check_next_or_free(Store& store, const StepName& step, uint64_t bytes) {
+  if (const std::optional<StoreSpace> space = store.space(); !space || space->free_bytes >= bytes) return {};
+  return is_next(store, step).and_then([](bool next) {
+    return next ? Result<>() : fail(Code::kNoSpace, "its last room is kept for each run's next step");
+  });
+}
+
 Result<bool> make_room(Store& store, const StepName& step, uint64_t bytes, uint64_t seed) {
   std::optional<uint64_t> ballast;
   for (bool has_grown = false;; has_grown = true) {

@@ -10,6 +10,10 @@ namespace tp {
 // For a run with so many bytes in the store ahead of its next step. No I/O.
 uint64_t ballast_for(const Declaration& declaration, double bytes_ahead);
 
+// kNoSpace unless the step is next, or so many bytes are free. In the room that is kept for users who have
+// little, what lies ahead could use up the owner's part, and no ballast would give that back.
+Result<> check_next_or_free(Store& store, const StepName& step, uint64_t bytes);
+
 // Call it before a file of so many bytes is written for the step. kNoSpace if that must wait. True if it
 // relies on ballast.
 Result<bool> make_room(Store& store, const StepName& step, uint64_t bytes, uint64_t seed);

@@ -62,6 +62,10 @@ Task<Result<>> StoreRoom::make_for(StepName step, uint64_t bytes) {
   }
   if (step.step == 0) co_return Result<>();
   const bool moves = co_await is_moving(step);
+  if (const uint64_t kept = node_.allowances.last_part(node_.owner_of(step.run)); kept > 0) {
+    const Result<> may = co_await node_.in_store(Lane::kBulk, check_next_or_free, step, kept + bytes);
+    if (!may) co_return may;
+  }
   if (moves && node_.loop.now() >= wary_until_) co_return Result<>();
   const Result<bool> ballasted =
       co_await node_.in_store(Lane::kBulk, make_room, step, bytes, node_.loop.random());
