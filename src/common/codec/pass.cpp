@@ -8,7 +8,7 @@
 #define HWY_TARGET_INCLUDE "common/codec/pass.cpp"
 #include <hwy/foreach_target.h>  // Must come before any other use of Highway.
 
-#include "common/codec/pass-inl.hpp"
+#include "common/codec/pass_tokens-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace tp::codec::HWY_NAMESPACE {

@@ -50,9 +50,6 @@ constexpr size_t kPassLevels = 40;
 constexpr std::array<Family, 1> kPassFamilies{0};
 constexpr Contexts kPassContexts{kPassGroups * kPassLevels, kPassFamilies};
 
-// Writes or reads the residuals.
-void code_residuals(const Pass& pass, size_t group, Channel channel);
-
 // Takes the decoded even cells with their margins and, for a writer, the odd cells. Sets the other arrays,
 // and the odd cells to what the guesses leave of their decoded values.
 void code_pass(const Pass& pass, size_t group, Channel channel);

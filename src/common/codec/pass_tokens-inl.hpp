@@ -1,11 +1,14 @@
 // A residual's context is its expected size: a fitted sum of the sizes in earlier rows, planes and passes.
-#include "common/codec/pass.hpp"
-
-#undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "common/codec/pass_tokens.cpp"
-#include <hwy/foreach_target.h>  // Must come before any other use of Highway.
+// Highway includes this once for each target, so it has a toggling guard.
+#if defined(TIDEPOOL_CODEC_PASS_TOKENS_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef TIDEPOOL_CODEC_PASS_TOKENS_INL
+#undef TIDEPOOL_CODEC_PASS_TOKENS_INL
+#else
+#define TIDEPOOL_CODEC_PASS_TOKENS_INL
+#endif
 
 #include "common/codec/pass-inl.hpp"
+#include "common/codec/pass.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace tp::codec::HWY_NAMESPACE {
@@ -78,7 +81,7 @@ class Signs {
   const float* far_back_;
 };
 
-void sample_signs(const Pass& pass, const Signs& signs, ptrdiff_t at, const Fit fit) {
+inline void sample_signs(const Pass& pass, const Signs& signs, ptrdiff_t at, const Fit fit) {
   for (size_t i = 0; i < kRunCells; i += kRealLanes) {
     put(hn::Abs(reals_at(pass.residuals + at + i)), fit.target() + i);
     const auto features = signs.at(at + i);
@@ -87,7 +90,7 @@ void sample_signs(const Pass& pass, const Signs& signs, ptrdiff_t at, const Fit 
   }
 }
 
-SignWeights choose_weights(const Pass& pass, Channel channel) {
+inline SignWeights choose_weights(const Pass& pass, Channel channel) {
   SignWeights weights{0.08F, 0.06F, 0.04F, 0.02F, 0.07F, 0.015F, 0.05F};
   if (pass.cells() < kLeastFittedPass) return weights;
   const Signs signs(pass);
@@ -118,7 +121,8 @@ HWY_INLINE void read_residual_row(float* residuals, const uint8_t* mask, const i
   }
 }
 
-void code_rows(const Pass pass, size_t group, Channel channel) {
+// Writes or reads them.
+inline void code_residuals(const Pass pass, size_t group, Channel channel) {
   const SignWeights weights = choose_weights(pass, channel);
   const Signs signs(pass);
   const size_t length = pass.odd_extent[2];
@@ -142,14 +146,4 @@ void code_rows(const Pass pass, size_t group, Channel channel) {
 }  // namespace tp::codec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
-#if HWY_ONCE
-namespace tp::codec {
-
-HWY_EXPORT(code_rows);
-
-void code_residuals(const Pass& pass, size_t group, Channel channel) {
-  HWY_DYNAMIC_DISPATCH(code_rows)(pass, group, channel);
-}
-
-}  // namespace tp::codec
 #endif
