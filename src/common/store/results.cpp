@@ -9,9 +9,6 @@
 namespace tp {
 namespace {
 
-// Holds the index of a pack of several hundred records.
-constexpr uint64_t kPackIndexGuessBytes = uint64_t{256} << 10;
-
 tl::unexpected<Error> damaged(const std::string& key, std::string_view cause) {
   return fail(Code::kCorrupt, "{}: {}", key, cause);
 }
@@ -191,8 +188,8 @@ bool has_all_files(const Manifest& manifest, std::span<const StoreEntry> files) 
   });
 }
 
-Result<std::vector<PackEntry>> read_pack_index(Store& store, const std::string& key) {
-  auto bytes = store.read(key, 0, kPackIndexGuessBytes);
+Result<std::vector<PackEntry>> read_pack_index(Store& store, const std::string& key, uint64_t guess_bytes) {
+  auto bytes = store.read(key, 0, guess_bytes);
   if (!bytes) return fail(bytes.error());
   const size_t size = envelope_size(FileKind::kPackIndex, bytes->span()).value_or(0);
   if (size > bytes->size()) bytes = store.read(key, 0, size);

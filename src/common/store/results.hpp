@@ -46,7 +46,9 @@ Result<std::optional<Manifest>> read_unchecked_manifest(Store& store, const RunI
 // `files` is a listing of the step's folder.
 bool has_all_files(const Manifest& manifest, std::span<const StoreEntry> files);
 
-Result<std::vector<PackEntry>> read_pack_index(Store& store, const std::string& key);
+// An index beyond the guess takes a second request. The default holds that of several hundred records.
+Result<std::vector<PackEntry>> read_pack_index(Store& store, const std::string& key,
+                                               uint64_t guess_bytes = uint64_t{256} << 10);
 
 struct StoredSnapshot {
   uint64_t generation = 0;

@@ -38,25 +38,52 @@ Result<> put_step_file_leaving(Store& store, const StepName& step, const std::st
       .map([](bool /*published*/) {});
 }
 
+namespace {
+
+// None if the pack is damaged or gone. After a loss every holder of parity reads most of a step's indexes, so
+// it guesses low: a pack seldom has a hundred records that are large enough for a stripe.
+Result<std::vector<PackEntry>> wanted_entries(Store& store, const std::string& pack,
+                                              const std::set<RecordVersion>& wanted) {
+  constexpr uint64_t kGuessBytes = uint64_t{64} << 10;
+  const Result<std::vector<PackEntry>> index = read_pack_index(store, pack, kGuessBytes);
+  std::vector<PackEntry> entries;
+  if (!index && (index.error().code == Code::kCorrupt || index.error().code == Code::kNotFound))
+    return entries;
+  if (!index) return fail(index.error());
+  std::ranges::copy_if(*index, std::back_inserter(entries),
+                       [&](const PackEntry& entry) { return wanted.contains(version_of(entry.header)); });
+  return entries;
+}
+
+}  // namespace
+
 Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::set<RecordVersion>& wanted,
                                  const std::set<std::string>& prefixes) {
   const std::string folder = layout::step_folder(step.run, step.step);
-  const Result<std::vector<StoreEntry>> files = store.list(folder);
+  Result<std::vector<StoreEntry>> files = store.list(folder);
   if (!files) return fail(files.error());
-  PackedBodies found;
-  for (const StoreEntry& file : *files) {
+  std::erase_if(*files, [&](const StoreEntry& file) {
     const auto starts_it = [&](const std::string& prefix) { return file.name.starts_with(prefix); };
-    if (!file.is_file_ending(layout::kPackSuffix) || std::ranges::none_of(prefixes, starts_it)) continue;
-    const std::string key = layout::step_file(step.run, step.step, file.name);
-    const Result<std::vector<PackEntry>> index = read_pack_index(store, key);
-    if (!index && (index.error().code == Code::kCorrupt || index.error().code == Code::kNotFound)) continue;
-    if (!index) return fail(index.error());
+    return !file.is_file_ending(layout::kPackSuffix) || std::ranges::none_of(prefixes, starts_it);
+  });
+  const auto key_of = [&](size_t pack) {
+    return layout::step_file(step.run, step.step, (*files)[pack].name);
+  };
+  std::vector<std::vector<PackEntry>> entries(files->size());
+  const Result<> read = store.overlap(files->size(), [&](size_t pack) {
+    return wanted_entries(store, key_of(pack), wanted).map([&](std::vector<PackEntry> some) {
+      entries[pack] = std::move(some);
+    });
+  });
+  if (!read) return fail(read.error());
+  PackedBodies found;
+  for (size_t pack = 0; pack < entries.size(); ++pack) {
     std::shared_ptr<PackedTogether> among;
-    for (const PackEntry& entry : *index) {
+    for (const PackEntry& entry : entries[pack]) {
       const RecordVersion version = version_of(entry.header);
-      if (!wanted.contains(version) || found.contains(version)) continue;
+      if (found.contains(version)) continue;
       if (!among || !entry.spread) among = std::make_shared<PackedTogether>();
-      among->key = key;
+      among->key = key_of(pack);
       found.emplace(version, PackedBody{among, among->entries.size()});
       among->entries.push_back(entry);
     }
