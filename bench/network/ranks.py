@@ -1,4 +1,4 @@
-"""One machine's real ranks for the `links` scenarios: a process each, which calls the Python package.
+"""One machine's real ranks for the `links` and `cpu` scenarios: Python processes.
 
 Prints a line once they are ready, and reads the Unix time of the first burst from standard input. In the end
 each rank compares every cell that it sent with the store, and the figures are printed as JSON.
@@ -68,18 +68,20 @@ def rank(options: argparse.Namespace, fields: list[Source], local: int, parent: 
     number = local // len(fields) * options.machines + options.machine
     first = number * mine.shape[0]
     blocks = mine.blocks(number, options.steps)
-    with tidepool.connect(options.pool) as pool:
+    with tidepool.connect(options.pool, encode=options.encode, uplink=options.uplink) as pool:
         sim = pool.open(SIMULATION, run="1", fields={
             field.name: field.declared(count) for field, count in zip(fields, counts) if count})
         parent.send(None)
         start = parent.recv()
         stalls = []
+        cpu_before = time.process_time()
         for step, block in enumerate(blocks):
             due = start + step * options.period
             time.sleep(max(0, due - time.time()))
             while not sim.send(step, mine.name, number, (first, 0, 0), block):
                 pass
             stalls.append(time.time() - due)
+        cpu_s = time.process_time() - cpu_before
         parent.recv()
     run = tidepool.results(options.pool)[SIMULATION]
     for step, block in enumerate(blocks):
@@ -87,7 +89,7 @@ def rank(options: argparse.Namespace, fields: list[Source], local: int, parent: 
         for got, sent in zip(stored, block, strict=True):
             if not (abs(np.subtract(got, sent, dtype="float64")) <= mine.error).all():
                 sys.exit(f"block {number} of {mine.name} is wrong in step {step}")
-    parent.send(stalls)
+    parent.send((stalls, cpu_s, sum(block.nbytes for block in blocks)))
 
 
 def main() -> None:
@@ -98,6 +100,8 @@ def main() -> None:
     parser.add_argument("--period", type=float, required=True)
     parser.add_argument("--fields", type=Path, help="raw fields and their manifest.json")
     parser.add_argument("--field-library", help="makes the generator's turbulence, if there are none")
+    parser.add_argument("--encode", default="auto")
+    parser.add_argument("--uplink", default="shared")
     options = parser.parse_args()
     fields = sources(options)
     pipes = []
@@ -120,9 +124,11 @@ def main() -> None:
         visible += [time.time()] * (len(run.steps()) - len(visible))
     for pipe in pipes:
         pipe.send(None)
-    stalls = [max(step) for step in zip(*(pipe.recv() for pipe in pipes))]
+    waits, cpu_s, raw_bytes = zip(*(pipe.recv() for pipe in pipes))
+    stalls = [max(step) for step in zip(*waits)]
     stored = sum(field.stored_bytes for step in run.steps() for field in run[step].values())
-    print(json.dumps({"stalls": stalls, "visible": visible, "compressed_bytes": stored}))
+    print(json.dumps({"stalls": stalls, "visible": visible, "compressed_bytes": stored,
+                      "raw_bytes": sum(raw_bytes), "ranks_cpu_s": sum(cpu_s)}))
 
 
 if __name__ == "__main__":

@@ -29,5 +29,7 @@ SCENARIOS: dict[str, Callable[[Setting], Figures]] = {
     # so that a burst ends before the next.
     "two-copies": partial(two_over_one, partial(links.generator, uplink="private"),
                           shape=links.Shape(helpers=10, mbit_s_a_rank=12)),
+    # Three copies fit these links only once they have shrunk.
+    "two-copies-full": partial(two_over_one, partial(links.generator, uplink="private")),
     "two-paused": partial(two_over_one, links.generator, fault=links.pause_one),
 }

@@ -2,19 +2,17 @@
 
 import dataclasses
 import json
-import os
 import signal
 import statistics
 import subprocess
-import sys
 import time
 from collections.abc import Callable, Sequence
 
 from harness.load import Report, as_arguments
-from harness.service import RunFailed
 
 from suite.machines import Cluster, Machine, capped_cluster
-from suite.setting import BUILD, ROOT, Figures, Setting, output_of, pinned
+from suite.senders import REAL_RANKS, reports_of, start_bursts, start_sender
+from suite.setting import Figures, Setting, output_of
 
 STEPS = 3
 PERIOD_S = 6
@@ -52,36 +50,22 @@ class Senders:
         self.processes: list[subprocess.Popen[str]] = []
 
     def start(self, machine: Machine, /, *command: object, **options: object) -> None:
-        package = self.setting.tidepool.parents[1] / "python"
-        arguments = as_arguments(dict(options, steps=STEPS, period=PERIOD_S))
-        self.processes.append(subprocess.Popen(
-            [*machine.prefix, *pinned(self.setting.rank_cores), *map(str, command),
-             str(self.cluster.pool.folder), *arguments],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
-            env=os.environ | {"PYTHONPATH": str(package), "OPENBLAS_NUM_THREADS": "1"}))
+        self.processes.append(start_sender(self.setting, [*machine.prefix, *command], self.cluster.pool,
+                                           steps=STEPS, period=PERIOD_S, **options))
 
     def reports(self, start: float) -> list[Report]:
         """Causes the fault, and waits for the end."""
         if self.fault:
             time.sleep(max(0, start + FAULT_AT_S - time.time()))
             self.fault(self.cluster)
-        outputs = [process.communicate()[0] for process in self.processes]
-        if any(process.returncode for process in self.processes):
-            raise RunFailed("a sender has failed")
-        return list(map(json.loads, outputs))
+        return reports_of(self.processes)
 
 
-def real_ranks(senders: Senders) -> Outcome:
+def real_ranks(senders: Senders, **options: object) -> Outcome:
     for number, machine in enumerate(senders.machines):
-        senders.start(machine, sys.executable, ROOT / "bench" / "network" / "ranks.py", machine=number,
-                      machines=len(senders.machines), ranks=senders.ranks,
-                      fields=senders.setting.fields or False,
-                      field_library=BUILD / "lib" / "libbench_field.so")
-    if not all(process.stdout and process.stdout.readline() for process in senders.processes):
-        raise RunFailed("the ranks did not start")
-    start = time.time() + 2
-    for process in senders.processes:
-        print(start, file=process.stdin, flush=True)
+        senders.start(machine, *REAL_RANKS, machine=number, machines=len(senders.machines),
+                      ranks=senders.ranks, fields=senders.setting.fields or False, **options)
+    start = start_bursts(senders.processes)
     reports = senders.reports(start)
     return Outcome([report["stalls"] for report in reports],
                    [seen - start - step * PERIOD_S for step, seen in enumerate(reports[0]["visible"])],

@@ -64,9 +64,9 @@ def check(report: Report) -> None:
 
 
 @contextlib.contextmanager
-def fresh_pool(setting: Setting, prefix: Sequence[str] = ()) -> Iterator[Service]:
+def fresh_pool(setting: Setting, prefix: Sequence[str] = (), least: int = LEAST_HELPERS) -> Iterator[Service]:
     """A helper for each of the service's cores, which etcd shares."""
-    helpers = max(LEAST_HELPERS, len(setting.service_cores))
+    helpers = max(least, len(setting.service_cores))
     prefix = [*prefix, *pinned(setting.service_cores)]
     with setting.folder() as folder:
         with running_service(setting.tidepool, folder / "pool", helpers, prefix) as pool:

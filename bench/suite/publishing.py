@@ -1,6 +1,10 @@
-"""How many small steps of one run are published in a second."""
+"""How soon steps are published on a slow store, and after a restart."""
 
+import contextlib
+import os
+import signal
 import time
+from collections.abc import Iterator
 
 from harness.load import running_generator, verify
 from harness.service import RunFailed, Service, running_service
@@ -18,19 +22,40 @@ def check_record(pool: Service) -> None:
         raise RunFailed(f"promises were broken: {report['breaches']}")
 
 
-def on_slow_s3(setting: Setting, steps: int = 100, **changes: object) -> Figures:
-    """Every request takes 100 ms more. The time runs from the first block until a reader has seen all."""
+@contextlib.contextmanager
+def pool_on_slow_s3(setting: Setting, helpers: int) -> Iterator[Service]:
+    """Every request takes 100 ms more."""
     with slow_s3(0.1) as store, setting.folder() as folder:
         if store is None:
             raise Unavailable("no S3 server: run tests/support/install-programs s3-server")
-        options = ["--store", store]
-        with running_service(setting.tidepool, folder / "pool", LEAST_HELPERS, (), options) as pool:
-            with running_generator(pool, folder / "record.tsv", dict(TINY, steps=steps, **changes)) as load:
-                start = load.start_time()
-                load.figures()
-                seen = [int(line[2]) / 1e6 - start for line in load.lines("visible")]
-            check_record(pool)
+        with running_service(setting.tidepool, folder / "pool", helpers, (), ["--store", store]) as pool:
+            yield pool
+
+
+def on_slow_s3(setting: Setting, steps: int = 100, **changes: object) -> Figures:
+    """The time runs from the first block until a reader has seen all."""
+    with pool_on_slow_s3(setting, LEAST_HELPERS) as pool:
+        workload = dict(TINY, steps=steps, **changes)
+        with running_generator(pool, pool.folder.parent / "record.tsv", workload) as load:
+            start = load.start_time()
+            load.figures()
+            seen = [int(line[2]) / 1e6 - start for line in load.lines("visible")]
+        check_record(pool)
     return {"steps_s": steps / max(seen), "first_s": min(seen)}
+
+
+def after_a_kill(setting: Setting) -> Figures:
+    """A helper dies near the end of a step, when most siblings of its records are in the store alone."""
+    spread_s = 4
+    workload = {"simulations": 1, "ranks": 2000, "block": "64x64x64", "steps": 1, "spread": spread_s}
+    with pool_on_slow_s3(setting, 8) as pool:
+        victim = pool.status()["helpers"][-1]["pid"]
+        with running_generator(pool, pool.folder.parent / "record.tsv", workload) as load:
+            time.sleep(max(0, load.start_time() + 0.9 * spread_s - time.time()))
+            os.kill(victim, signal.SIGKILL)
+            lag_s = load.figures()["publish_lag"]["max_s"]
+        check_record(pool)
+    return {"lag_s": lag_s}
 
 
 def backlog(setting: Setting, steps: int = 300) -> Figures:

@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
-from suite import (failures, handover, limits, links, many_fields, parts, plugins, publishing, reads,
+from suite import (cpu, failures, handover, limits, links, many_fields, parts, plugins, publishing, reads,
                    step_limits, steps, steps_faults, users)
 from suite.capped import capped_loopback
 from suite.peer import run_adios2
@@ -112,11 +112,14 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "reading": parts.reading,
         "reading-s3": reads.on_slow_s3,
         "codec": parts.codec,
+        "cpu": cpu.for_a_raw_gb,
     },
     "links": {
         "links-ranks": partial(links.burst, links.real_ranks),
         "links-cores": partial(links.burst, links.real_ranks, shape=links.Shape(senders=1, own_cores=True)),
         "links-generator": partial(links.burst, links.generator),
+        "links-private": partial(links.burst, partial(links.real_ranks, uplink="private"),
+                                 shape=links.Shape(senders=1, own_cores=True)),
         # More senders than helpers, so that the helpers' links are the limit.
         "links-incast": partial(links.burst, links.generator, shape=links.Shape(12, 8, 6)),
         # One sender's link is just its fair share of those, so it can never make up for lost time.
@@ -137,6 +140,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
     "publishing": {
         "slow-s3": publishing.on_slow_s3,
         "slow-s3-analyses": partial(publishing.on_slow_s3, steps=12, ranks=32, pictures=True),
+        "slow-s3-kill": publishing.after_a_kill,
         "backlog": publishing.backlog,
     },
     "steps": {
