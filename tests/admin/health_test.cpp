@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "helper/node/sender_log.hpp"
+#include "helper/node/step_clock.hpp"
 #include "helper/node/traffic.hpp"
 #include "operator/admin/alerts.hpp"
 

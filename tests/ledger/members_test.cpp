@@ -168,7 +168,7 @@ TEST_F(MembersTest, AHelperThatFindsItselfForgottenIsNoLongerIntactAndKeepsNoPro
 }
 
 TEST_F(MembersTest, ADrainerTakesALedgerOnlyAsALastResortAndUntilItIsFree) {
-  node.draining = true;
+  node.begin_draining();
   Install request = install(1);
   EXPECT_FALSE(ask(request));
   request.last_resort = true;

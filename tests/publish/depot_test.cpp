@@ -83,7 +83,7 @@ TEST_F(Holding, ThePackerCachesAndWritesAndBothAreFreed) {
   EXPECT_THAT(packs(), IsEmpty());
   flush();
   EXPECT_THAT(packs(), ElementsAre(4));
-  EXPECT_EQ(first.node.counters["record_read_back"], 0);
+  EXPECT_EQ(first.node.counted("record_read_back"), 0);
   EXPECT_EQ(first.depot.cached_bytes(), 0);
   EXPECT_EQ(first.depot.held_bytes() + second.depot.held_bytes(), 0);
 }
@@ -152,7 +152,7 @@ TEST_F(Holding, AStrayOfAPublishedStepGoesWithoutAWrite) {
   ASSERT_TRUE(world.files.put(layout::manifest(step.run, step.step), {}));
   world.scheduler.run_for(15s);
   EXPECT_EQ(first.depot.held_bytes(), 0);
-  EXPECT_EQ(first.node.counters["packs_written"], 0);
+  EXPECT_EQ(first.node.counted("packs_written"), 0);
 }
 
 TEST_F(Holding, RecordsReachTheStoreWhateverTheirSenderSays) {
@@ -230,7 +230,7 @@ TEST_F(Holding, ACompleteStepDoesNotYield) {
 TEST_F(Holding, ADrainDoesNotYield) {
   first.intake_is_busy = true;
   stage(0, 4);
-  first.node.draining = true;
+  first.node.begin_draining();
   first.depot.drain();
   world.scheduler.run_for(1s);
   EXPECT_THAT(packs(), ElementsAre(4));
@@ -253,7 +253,7 @@ TEST_F(Holding, AHolderThatIsShortOfSpaceHurriesItsPacker) {
   for (Holder* holder : {&first, &small}) holder->depot.placed(step, hold(*holder, 0, 4), holders);
   world.scheduler.run_for(2s);
   EXPECT_EQ(small.depot.held_bytes(), 0);
-  EXPECT_EQ(small.node.counters["packs_written"], 0);
+  EXPECT_EQ(small.node.counted("packs_written"), 0);
   world.scheduler.stop();
 }
 

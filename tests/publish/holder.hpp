@@ -8,20 +8,29 @@ namespace tp::testing {
 
 constexpr uint64_t kMiB = uint64_t{1} << 20;
 
+struct NoWaker : RunWaker {
+  void wake(const RunId& /*run*/) override {}
+  [[nodiscard]] Error refusal(const RunId& /*run*/, const Error& unknown) const override { return unknown; }
+};
+
 struct Holder : FakeNode {
   Holder(Surroundings& world, uint64_t number, uint64_t disk_bytes = 1024 * kMiB,
          const std::string& domain = "")
       : FakeNode(world, number, domain),
-        depot(node, journal, disk_bytes, 80 * kMiB,
+        depot(node, journal, users, disk_bytes, 80 * kMiB,
               {std::bind_front(&Copier::copy_elsewhere, &copier),
                [this] { return intake_is_busy ? load : IntakeLoad::kIdle; }}) {}
 
   bool intake_is_busy = false;
   IntakeLoad load = IntakeLoad::kPressed;  // While it is.
+  Allowances allowances;
+  UserMeter users{node.loop, allowances, [] {}};
+  NoWaker runs;
+  TrafficLog traffic;
   Copier copier{node};
   Depot depot;
   Signer signer{{}};
-  Intake intake{node, depot, copier, signer, [](const RunId& /*run*/) {}};
+  Intake intake{node, depot, copier, users, signer, runs, traffic};
 };
 
 }  // namespace tp::testing

@@ -118,7 +118,8 @@ class HolderPool {
 
   void begin_drain(size_t number) {
     Holder& holder = holders[number];
-    if (std::exchange(holder.node.draining, true)) return;
+    if (holder.node.draining()) return;
+    holder.node.begin_draining();
     enter(holder.node.self, HelperState::kDraining);
     holder.depot.drain();
     holder.intake.close();

@@ -87,7 +87,7 @@ TEST_F(Confirming, ParityDoesNotServeOnceTwoOfItsMachinesHaveLostPower) {
   for (const size_t number : {0, 2}) pool.cut_power(number);
   pool.wait(110ms);
   EXPECT_FALSE(is_confirmed(30s, key));  // Also once the stripe has been left in the store.
-  EXPECT_EQ(pool.holders[1].node.counters["stripe_left_in_store"], 1);
+  EXPECT_EQ(pool.holders[1].node.counted("stripe_left_in_store"), 1);
 }
 
 TEST_F(Confirming, ABrokenStripeCostsAnotherNothing) {

@@ -120,7 +120,7 @@ TEST(Repair, EachHolderOfABrokenStripeHasItsOtherRecords) {
     pool.wait(3s);
     for (const size_t number : pool.running()) {
       const Node& node = pool.holders[number].node;
-      if (!node.counters.contains("stripes_held")) continue;
+      if (!node.counters().contains("stripes_held")) continue;
       EXPECT_THAT(pool.domains_with(other), ::testing::HasSubstr(node.self.domain)) << seed;
     }
   }
@@ -133,9 +133,9 @@ TEST(Repair, ACopyThatTheStoreOvertakesIsDroppedAndNotWritten) {
   pool.destroy(0);
   pool.wait(500ms);
   EXPECT_THAT(pool.unstored(), IsEmpty());
-  EXPECT_EQ(pool.holders[2].node.counters["pieces_held"], 1);
+  EXPECT_EQ(pool.holders[2].node.counted("pieces_held"), 1);
   EXPECT_EQ(pool.holders[2].depot.held_bytes(), 0);
-  EXPECT_EQ(pool.holders[2].node.counters["packs_written"], 0);
+  EXPECT_EQ(pool.holders[2].node.counted("packs_written"), 0);
 }
 
 TEST(Repair, HelpersSayHowMuchIsExposedAndSinceWhenUntilItIsProtected) {

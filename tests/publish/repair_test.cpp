@@ -173,8 +173,8 @@ TEST_P(Outage, ManyStepsAreRepairedSideBySide) {
   pool.wait(kWellWithinALease);
   EXPECT_EQ(pool.domains_with(slots.front()).size(), 2);
   EXPECT_EQ(pool.domains_with(slots.back()).size(), 2);
-  EXPECT_EQ(pool.holders[1].node.counters["record_repaired"], 300);
-  EXPECT_EQ(pool.holders[2].node.counters["record_repaired"], 300);
+  EXPECT_EQ(pool.holders[1].node.counted("record_repaired"), 300);
+  EXPECT_EQ(pool.holders[2].node.counted("record_repaired"), 300);
 }
 
 TEST_P(Outage, SendersLeaveRoomForARepair) {
@@ -225,7 +225,7 @@ TEST(Repair, AHelperThatWasItselfPausedSuspectsNobody) {
       pool.wait(3s);
     }
     pool.wait(2s);
-    EXPECT_EQ(pool.holders[0].node.counters["record_packed_for_lost_partner"], 0);
+    EXPECT_EQ(pool.holders[0].node.counted("record_packed_for_lost_partner"), 0);
   }
 }
 

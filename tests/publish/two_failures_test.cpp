@@ -23,7 +23,7 @@ struct PoolForTwo : HolderPool {
   uint64_t count(const char* event) {
     uint64_t total = 0;
     for (const Holder& holder : holders) {
-      for (const auto& [name, times] : holder.node.counters)
+      for (const auto& [name, times] : holder.node.counters())
         total += std::string_view(name) == event ? times : 0;
     }
     return total;

@@ -20,7 +20,9 @@ class FedPool {
           kv(etcd, process),
           workers(pool.files_, process),
           node(self, process, network, kv, workers, workers),
-          feed(node, kv, pool.options) {}
+          feed(node, kv, pool.options) {
+      node.on_written(std::bind_front(&Feed::note_written, &feed));
+    }
 
     sim::Site site;
     sim::Process process;

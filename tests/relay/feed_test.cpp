@@ -32,7 +32,7 @@ TEST_F(Relaying, OnlyTheRelaysEverWatchEtcd) {
   expect_a_change_to_arrive_within(50ms);
   EXPECT_EQ(watchers(), 4);
   for (size_t i = options.relays; i < members.size(); ++i)
-    EXPECT_FALSE(members[i].node.counters.contains("etcd_watches_begun")) << "helper " << i;
+    EXPECT_FALSE(members[i].node.counters().contains("etcd_watches_begun")) << "helper " << i;
 }
 
 TEST_F(Relaying, APausedRelayCostsNoTimeAndIsReplaced) {

@@ -163,7 +163,7 @@ Task<> Accountant::measure(std::string name, bool is_thorough) {
       if (id.name == name) how.runs_in_use->insert(id.run);
     }
   }
-  for (bool goes_on = true; goes_on && !node_.draining;) {
+  for (bool goes_on = true; goes_on && !node_.draining();) {
     how.before = simulations_[name];
     how.now = node_.loop.now();
     Result<SimulationUsage> runs = co_await node_.in_store(Lane::kPublish, measure_simulation, name, how);

@@ -2,6 +2,7 @@
 // once for the pool. Any helper can do it: all that it knows comes from the store and from their reports.
 #pragma once
 
+#include "common/usage/account.hpp"
 #include "common/usage/measure.hpp"
 #include "helper/node/node.hpp"
 

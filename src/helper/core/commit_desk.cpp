@@ -6,9 +6,9 @@
 
 namespace tp {
 
-CommitDesk::CommitDesk(Node& node, Proposer& proposer, const Signer& signer,
-                       std::function<void(const RunId&)> wake_run)
-    : node_(node), proposer_(proposer), signer_(signer), wake_run_(std::move(wake_run)) {
+CommitDesk::CommitDesk(Node& node, Proposer& proposer, const Signer& signer, RunWaker& runs,
+                       TrafficLog& traffic)
+    : node_(node), proposer_(proposer), signer_(signer), runs_(runs), traffic_(traffic) {
   node_.rpc.serve<PrepareBlocks>(Access::kAnyKey, [this](PrepareBlocks request, const Caller& caller) {
     scope_.spawn(answer(std::move(request), caller));
   });
@@ -19,8 +19,9 @@ CommitDesk::CommitDesk(Node& node, Proposer& proposer, const Signer& signer,
 
 Result<RunRef> CommitDesk::admit(const RunId& id, const Principal& who) {
   Result<RunRef> run = node_.directory.run_for(id, who);
-  if (run ? (*run)->ledger.parked() && !(*run)->closed() : run.error().code == Code::kNotFound) wake_run_(id);
-  if (!run) return fail(node_.removed.refusal(id, run.error(), node_.loop.now()));
+  if (run ? (*run)->ledger.parked() && !(*run)->closed() : run.error().code == Code::kNotFound)
+    runs_.wake(id);
+  if (!run) return fail(runs_.refusal(id, run.error()));
   return run;
 }
 
@@ -175,8 +176,8 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
     node_.count("commits_saved");
     // If this helper has been held up for longer, the rank has most likely had its answer from another.
     const Duration took = node_.loop.now() - came;
-    node_.traffic.saved(step.run, step.step, block.waited_ms * 1ms + (took < kAnswerBy ? took : 0ms),
-                        node_.loop.now());
+    traffic_.saved(step.run, step.step, block.waited_ms * 1ms + (took < kAnswerBy ? took : 0ms),
+                   node_.loop.now());
   }
   co_return outcomes;
 }

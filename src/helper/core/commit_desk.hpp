@@ -5,14 +5,14 @@
 #include "helper/core/seat_desk.hpp"
 #include "helper/hold/presence.hpp"
 #include "helper/ledger/proposer.hpp"
+#include "helper/node/run_waker.hpp"
+#include "helper/node/traffic.hpp"
 
 namespace tp {
 
 class CommitDesk {
  public:
-  // `wake_run` is called for a run that is unknown here, or whose ledger is parked.
-  CommitDesk(Node& node, Proposer& proposer, const Signer& signer,
-             std::function<void(const RunId&)> wake_run);
+  CommitDesk(Node& node, Proposer& proposer, const Signer& signer, RunWaker& runs, TrafficLog& traffic);
 
  private:
   template <class Request>
@@ -34,7 +34,8 @@ class CommitDesk {
   Presence presence_{node_};
   Proposer& proposer_;
   const Signer& signer_;
-  std::function<void(const RunId&)> wake_run_;
+  RunWaker& runs_;
+  TrafficLog& traffic_;
   SeatDesk seat_desk_{node_, proposer_, std::bind_front(&CommitDesk::admit, this)};
   Scope scope_;
 };

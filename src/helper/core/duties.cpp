@@ -51,7 +51,7 @@ bool Duties::stands_by_for(const RunEntry& run) const {
   return ring[pick % ring.size()]->identity.incarnation == node_.self.incarnation;
 }
 
-bool Duties::pool_stops() const { return node_.draining && !has_a_quorum(node_.directory); }
+bool Duties::pool_stops() const { return node_.draining() && !has_a_quorum(node_.directory); }
 
 // Its driver may have died, and only a decision frees its holder.
 bool Duties::has_offer(const RunId& id) const {
@@ -71,7 +71,7 @@ std::optional<Duty> Duties::to_move(const RunEntry& run, Concerns concerns) cons
   if (const std::optional<int64_t> position = epoch.position_of(node_.self.id))
     return to_move_as_member(run, *position);
   if (has_offer(run.declaration.id))
-    return Duty{node_.draining ? kLongStagger : epoch.parked() ? kSlowResume : kLastResortWait};
+    return Duty{node_.draining() ? kLongStagger : epoch.parked() ? kSlowResume : kLastResortWait};
   if (epoch.has_backlog && stands_by_for(run)) return Duty{kLongStagger};
   if (!epoch.parked() && stands_by_for(run) &&
       (lacks_a_member(node_.directory, run) || could_improve(node_.directory, run)))
@@ -84,7 +84,7 @@ std::optional<Duty> Duties::to_move_as_member(const RunEntry& run, int64_t posit
   const Duration copying = time_to_copy(member.get());
   if (!member || member->standing() != Standing::kIntact)
     return members_.recovered() ? std::optional(Duty{copying}) : std::nullopt;
-  const bool cannot_stay = node_.draining || member->ailing() || members_.may_have_lost(*member);
+  const bool cannot_stay = node_.draining() || member->ailing() || members_.may_have_lost(*member);
   const bool lacks_one = lacks_a_member(node_.directory, run);
   // If nobody wants a sealed ledger, it is most likely being parked, which takes as long as the store does.
   if (member->acceptor().sealed() &&
@@ -127,7 +127,7 @@ std::optional<Duty> Duties::to_record(const RunId& id) const {
   for (const std::shared_ptr<Member>& copy : members_.of_run(id)) {
     if (copy->decided() == nullptr || copy->notes().recorded) continue;
     const int64_t places = copy->epoch().position_of(node_.self.id).value_or(0);
-    return Duty{node_.draining || copy->decided()->parked() ? 0s : places * 2 * kStagger};
+    return Duty{node_.draining() || copy->decided()->parked() ? 0s : places * 2 * kStagger};
   }
   return std::nullopt;
 }
@@ -140,7 +140,7 @@ std::optional<Duty> Duties::to_tell(const RunId& id) const {
     if (!copy->life().is_over()) continue;
     if (std::ranges::any_of(untold_fellows(node_, *copy), is_up)) return Duty{kStagger};
     // A drainer gives the store a moment first.
-    if (node_.draining && !copy->notes().recorded && !copy->notes().carried) return Duty{kLongStagger};
+    if (node_.draining() && !copy->notes().recorded && !copy->notes().carried) return Duty{kLongStagger};
   }
   return std::nullopt;
 }
@@ -150,7 +150,7 @@ std::optional<Duty> Duties::to_post(const RunEntry& run) const {
   const RunRef hint = node_.directory.hint(run.declaration.id);
   if (hint ? hint->ledger.number >= run.ledger.number : run.ledger.parked()) return std::nullopt;
   const std::optional<int64_t> position = run.ledger.position_of(node_.self.id);
-  return Duty{node_.draining ? 2 * kStagger : position ? (2 + *position) * 2 * kStagger : 2 * kLongStagger};
+  return Duty{node_.draining() ? 2 * kStagger : position ? (2 + *position) * 2 * kStagger : 2 * kLongStagger};
 }
 
 std::optional<Duty> Duties::to_leave(const RunEntry& run) const {

@@ -110,7 +110,7 @@ Task<> Elders::inherit(Address from, Caller caller) {
   for (const auto& fetch : kinds_) fetch(from, outcomes);
   bool has_all = true;
   for (size_t awaited = kinds_.size(); awaited > 0 && has_all; --awaited) has_all = co_await outcomes;
-  if (node_.draining) co_return caller.refuse({Code::kUnavailable, "the helper is draining"});
+  if (node_.draining()) co_return caller.refuse({Code::kUnavailable, "the helper is draining"});
   if (!has_all) co_return caller.refuse({Code::kUnavailable, "it could not fetch the news"});
   node_.count("news_inherited");
   note_news();

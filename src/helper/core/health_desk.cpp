@@ -2,11 +2,16 @@
 
 namespace tp {
 
-HealthDesk::HealthDesk(Node& node) : node_(node), heard_(node.loop) {
+HealthDesk::HealthDesk(Node& node, StepClocks& clocks) : node_(node), clocks_(clocks), heard_(node.loop) {
   node_.rpc.serve<Pulse>(Access::kAnyKey, std::bind_front(&HealthDesk::on_pulse, this));
   node_.rpc.on_link_lost([this](LinkId link) { senders_.lose(link); });
   node_.rpc.serve<StepAges>(Access::kPoolKey, [this](const StepAges& ages, const Caller& /*caller*/) {
-    if (node_.directory.run(ages.run)) node_.traffic.inherit(StepClock(ages, node_.loop.now()));
+    if (node_.directory.run(ages.run)) clocks_.inherit(StepClock(ages, node_.loop.now()));
+  });
+  node_.rpc.serve<FindGap>(Access::kPoolKey, [this](const FindGap& question, const Caller& caller) {
+    const StepClock* clock = clocks_.clock_of(question.run);
+    if (clock == nullptr) return caller.refuse({Code::kUnavailable, "it is no member of the run's ledger"});
+    caller.reply(clock->gap(node_.loop.now()));
   });
   node_.directory.observe([this] {
     for (const RunId& run : node_.directory.changed_runs()) on_run_changed(run);
@@ -17,7 +22,7 @@ HealthDesk::HealthDesk(Node& node) : node_(node), heard_(node.loop) {
 void HealthDesk::on_pulse(Pulse pulse, const Caller& caller) {
   if (pulse.runs.size() > Pulse::kMostRuns) return caller.refuse({Code::kInvalid, "too many runs"});
   // Operators do not ask the others for their reports, or not for long.
-  const bool is_active = node_.directory.is_active(node_.self.incarnation) && !node_.draining;
+  const bool is_active = node_.directory.is_active(node_.self.incarnation) && !node_.draining();
   std::erase_if(pulse.runs, [&](const RunWait& wait) {
     const Result<RunRef> run = node_.directory.writable_run(wait.run, caller.principal());
     const bool waits_to_resume = !run && run.error().code == Code::kNotFound && wait.waited_ms > 0 &&
@@ -34,18 +39,18 @@ void HealthDesk::on_run_changed(const RunId& id) {
   const RunRef run = node_.directory.run(id);
   if (!run) {
     ledgers_.erase(id);
-    return node_.traffic.forget_former_clocks(id);
+    return clocks_.forget_former_clocks(id);
   }
   if (run->closed()) senders_.forget(id);
   if (std::exchange(ledgers_[id], run->ledger.id) == run->ledger.id) return;
   const std::vector<Identity>& members = run->ledger.members;
-  for (const StepAges& ages : node_.traffic.ages(id, node_.loop.now())) {
+  for (const StepAges& ages : clocks_.ages(id, node_.loop.now())) {
     for (const Identity& member : members) {
       if (member.id != node_.self.id) node_.rpc.tell(node_.peers.link(member.address), ages);
     }
   }
   if (!members.empty() && std::ranges::count(members, node_.self.id, &Identity::id) == 0)
-    node_.traffic.forget_former_clocks(id);
+    clocks_.forget_former_clocks(id);
 }
 
 Task<> HealthDesk::keep_time() {

@@ -1,15 +1,16 @@
 // Gathers what a helper's report needs from others: senders' pulses, and the ages of a ledger's steps from
-// its former members.
+// its former members. From those ages it tells holders which step a run waits for.
 #pragma once
 
 #include "helper/node/node.hpp"
 #include "helper/node/sender_log.hpp"
+#include "helper/node/step_clocks.hpp"
 
 namespace tp {
 
 class HealthDesk {
  public:
-  explicit HealthDesk(Node& node);
+  HealthDesk(Node& node, StepClocks& clocks);
 
   [[nodiscard]] std::vector<SenderState> senders() const { return senders_.states(); }
 
@@ -19,6 +20,7 @@ class HealthDesk {
   Task<> keep_time();
 
   Node& node_;
+  StepClocks& clocks_;
   SenderLog senders_;
   std::map<RunId, ConfigId> ledgers_;  // As last seen.
   Bell heard_;

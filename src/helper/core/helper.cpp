@@ -24,12 +24,12 @@ class Helper::Parts {
       : network_(env.network),
         workers_(env.workers, env.store),
         node_({config.id, Incarnation{env.loop.random()}, config.address, config.domain}, env.loop,
-              env.network, env.kv, workers_, workers_.gate()),
+              env.network, env.kv, workers_, workers_.gate(), std::move(config.pool)),
         proof_(node_, workers_),
         members_(node_, env.votes),
         proposer_(node_),
         copier_(node_),
-        depot_(node_, env.records, config.staging_bytes, config.cache_bytes,
+        depot_(node_, env.records, users(), config.staging_bytes, config.cache_bytes,
                {std::bind_front(&Copier::copy_elsewhere, &copier_),
                 [this] {
                   if (intake_.credit().is_pressed()) return IntakeLoad::kPressed;
@@ -37,11 +37,12 @@ class Helper::Parts {
                 }}),
         analyst_(node_, std::move(config.analysis)),
         assembler_(node_, analyst_, config.least_early_flush),
-        keeper_(node_, members_, proposer_, assembler_, config.ledger),
+        keeper_(node_, members_, {proposer_, assembler_, clocks_, members_.recent_digests(), traffic_},
+                config.ledger),
         opener_(node_, members_, keeper_, looks_),
         signer_(config.signing_key),
-        intake_(node_, depot_, copier_, signer_, std::bind_front(&Opener::wake, &opener_)),
-        commit_desk_(node_, proposer_, signer_, std::bind_front(&Opener::wake, &opener_)),
+        intake_(node_, depot_, copier_, users(), signer_, opener_, traffic_),
+        commit_desk_(node_, proposer_, signer_, opener_, traffic_),
         front_desk_(node_, opener_),
         operator_desk_(node_, members_, keeper_),
         service_check_(node_, env.kv),
@@ -49,7 +50,8 @@ class Helper::Parts {
         launch_desk_(node_, elders_),
         feed_(node_, env.kv, config.feed),
         membership_(node_, env.kv, proof_, config.failures, config.pid, std::move(config.dir)) {
-    node_.pool = std::move(config.pool);
+    node_.on_written(std::bind_front(&Feed::note_written, &feed_));
+    user_reports_.start(std::bind_front(&Intake::held_by_user, &intake_));
     node_.directory.observe([this, given = config.failures, known = FailureSetting(),
                              tell = std::move(config.on_failures)]() mutable {
       const FailureSetting now = std::max(given, node_.directory.failures_entry().setting);
@@ -65,7 +67,7 @@ class Helper::Parts {
   }
 
   [[nodiscard]] bool serving() const {
-    return node_.directory.is_active(node_.self.incarnation) && !node_.draining;
+    return node_.directory.is_active(node_.self.incarnation) && !node_.draining();
   }
 
   [[nodiscard]] std::optional<Error> refusal() const { return refusal_; }
@@ -73,18 +75,20 @@ class Helper::Parts {
   [[nodiscard]] bool is_alone_without_store() const { return serving() && proof_.is_alone_without_store(); }
 
   void drain(std::function<void()> done) {
-    if (!std::exchange(node_.draining, true)) scope_.spawn(run_drain(std::move(done)));
+    if (node_.draining()) return;
+    node_.begin_draining();
+    scope_.spawn(run_drain(std::move(done)));
   }
 
   [[nodiscard]] HelperReport report() const {
     const Instant now = node_.loop.now();
-    HelperReport report{.runs = node_.traffic.totals(now), .clock_ms = TrafficLog::clock_ms(now)};
-    report.backlogs = node_.traffic.backlogs(now);
+    HelperReport report{.runs = traffic_.totals(now), .clock_ms = TrafficLog::clock_ms(now)};
+    report.backlogs = clocks_.backlogs(now);
     report.senders = health_desk_.senders();
     report.id = node_.self.id;
     for (const Stranger& peer : network_.strangers())
       report.refused.push_back({peer.host, peer.wire_version});
-    for (const auto& [event, count] : node_.counters) report.counters.emplace(event, count);
+    for (const auto& [event, count] : node_.counters()) report.counters.emplace(event, count);
     const Credit& credit = intake_.credit();
     const Exposed exposure = depot_.exposure();
     report.gauges = {{"pieces_waiting", credit.waiting()},
@@ -106,6 +110,7 @@ class Helper::Parts {
   }
 
   Node& node() { return node_; }
+  UserMeter& users() { return user_reports_.meter(); }
   Assembler& assembler() { return assembler_; }
 
  private:
@@ -113,7 +118,7 @@ class Helper::Parts {
   void give_up(const Error& why) {
     if (!membership_.may_have_joined()) {
       refusal_ = why;
-    } else if (!node_.draining) {
+    } else if (!node_.draining()) {
       spdlog::error("{}. It drains, and then exits", why.message);
       drain([this, why] { refusal_ = why; });
     }
@@ -157,6 +162,9 @@ class Helper::Parts {
   const Network& network_;
   HeldWorkers workers_;
   Node node_;
+  TrafficLog traffic_;
+  StepClocks clocks_;
+  UserReports user_reports_{node_};
   StoreProof proof_;
   Members members_;
   Proposer proposer_;
@@ -175,9 +183,8 @@ class Helper::Parts {
   OperatorDesk operator_desk_;
   BlockSearch search_{node_, members_, depot_.holdings(), depot_.stripes()};
   ServiceCheck service_check_;
-  HealthDesk health_desk_{node_};
+  HealthDesk health_desk_{node_, clocks_};
   Accountant accountant_{node_};
-  UserReports user_reports_{node_, intake_};
   WritersDesk writers_desk_;
   LaunchDesk launch_desk_;
   Feed feed_;
@@ -196,6 +203,9 @@ bool Helper::is_alone_without_store() const { return parts_->is_alone_without_st
 void Helper::drain(std::function<void()> done) { parts_->drain(std::move(done)); }
 HelperReport Helper::report() const { return parts_->report(); }
 Node& Helper::node() { return parts_->node(); }
-Assembler& Helper::assembler() { return parts_->assembler(); }
+UserMeter& Helper::users() { return parts_->users(); }
+void Helper::on_upkeep_due(std::function<void(const RunId&)> listener) {
+  parts_->assembler().on_upkeep_due = std::move(listener);
+}
 
 }  // namespace tp

@@ -17,8 +17,8 @@
 
 namespace tp {
 
-class Assembler;
 class Node;
+class UserMeter;
 
 struct HelperConfig {
   HelperId id;
@@ -68,7 +68,9 @@ class Helper {
   [[nodiscard]] HelperReport report() const;
   // For services that run beside it on its loop.
   [[nodiscard]] Node& node();
-  [[nodiscard]] Assembler& assembler();
+  [[nodiscard]] UserMeter& users();
+  // `listener` hears of each step that it publishes, if that or its run asks for windows or expiry.
+  void on_upkeep_due(std::function<void(const RunId&)> listener);
 
  private:
   class Parts;

@@ -45,11 +45,10 @@ size_t ballast_for(const Member& member) {
 
 }  // namespace
 
-Keeper::Keeper(Node& node, Members& members, Proposer& proposer, Assembler& assembler, LedgerOptions options)
+Keeper::Keeper(Node& node, Members& members, PublisherParts publishing, LedgerOptions options)
     : node_(node),
       members_(members),
-      proposer_(proposer),
-      assembler_(assembler),
+      publishing_(publishing),
       options_(options),
       review_(node.loop),
       moves_(node.loop, kUrgentMoves, kOtherMoves),
@@ -149,14 +148,14 @@ void Keeper::update_publisher(const RunId& id) {
     publishers_.erase(running);
   }
   if (!member || member->standing() != Standing::kIntact) return;
-  publishers_[id] = std::make_unique<Publisher>(node_, proposer_, assembler_, run, std::move(member),
+  publishers_[id] = std::make_unique<Publisher>(node_, publishing_, run, std::move(member),
                                                 [this, id] { review_soon(id); });
 }
 
 std::optional<Duty> Keeper::duty(const RunId& id, Chore chore) const {
   Concerns concerns{.is_in_doubt = in_doubt_.contains(id)};
   if (const auto wish = wishes_.find(id); wish != wishes_.end()) {
-    concerns.to_resume = node_.loop.now() < wish->second.resume_until && !node_.draining;
+    concerns.to_resume = node_.loop.now() < wish->second.resume_until && !node_.draining();
     concerns.to_close = node_.loop.now() < wish->second.close_until;
   }
   return duties_.of(id, chore, concerns);
@@ -189,7 +188,7 @@ void Keeper::queue(std::optional<WorkQueue::Ticket>& ticket, const RunId& id, Ch
   } else if (chore == Chore::kTell || chore == Chore::kPost) {
     ticket.emplace(news_, called, chore == Chore::kTell);
   } else if (chore == Chore::kRecord) {
-    ticket.emplace(links_, called, node_.draining || !run || run->ledger.parked());
+    ticket.emplace(links_, called, node_.draining() || !run || run->ledger.parked());
   } else {
     ticket.emplace(store_work_, called, chore != Chore::kLeave && !duty.when_idle);
   }
@@ -284,7 +283,7 @@ Task<Result<>> Keeper::hand_over(RunRef run, Duty duty, Tending& tending) {
     targets.ballast = ballast_for(*member);
   if (targets.ballast > 0) targets.patience = kTargetPatience;
   const auto flush = [this](RunRef parked, const MergedLedger& ledger) {
-    return flush_unpublished(node_, assembler_.flusher(), std::move(parked), ledger);
+    return flush_unpublished(node_, publishing_.assembler.flusher(), std::move(parked), ledger);
   };
   const bool is_new = run->ledger.number == 0 && wishes_.contains(id) && wishes_.at(id).is_new;
   Handover handover(node_, members_, run,

@@ -11,7 +11,7 @@ namespace tp {
 
 class Keeper {
  public:
-  Keeper(Node& node, Members& members, Proposer& proposer, Assembler& assembler, LedgerOptions options);
+  Keeper(Node& node, Members& members, PublisherParts publishing, LedgerOptions options);
 
   // These two have this helper try, for a few seconds, to give a parked ledger members, or to close a run.
   // `is_new` if this helper has just declared the run.
@@ -19,7 +19,7 @@ class Keeper {
   void close(const RunId& run);
   // Puts off the parking of a ledger that has members.
   void keep(const RunId& run) { idle_.keep(run); }
-  // Call it when node.draining has been set.
+  // Call it when the node is draining.
   void drain() { review_all_soon(); }
   // How ledgers still depend on this helper, or null.
   [[nodiscard]] const char* drain_obstacle() const;
@@ -57,8 +57,7 @@ class Keeper {
 
   Node& node_;
   Members& members_;
-  Proposer& proposer_;
-  Assembler& assembler_;
+  PublisherParts publishing_;
   LedgerOptions options_;
   std::map<RunId, Wishes> wishes_;
   std::set<RunId> in_doubt_;

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kJoinPause = 300ms;
 
 HelperState wanted_state(const Node& node) {
-  return node.draining ? HelperState::kDraining : HelperState::kActive;
+  return node.draining() ? HelperState::kDraining : HelperState::kActive;
 }
 
 std::vector<Incarnation> incarnations_before(Incarnation own, const HelperEntry& listed) {

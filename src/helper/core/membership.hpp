@@ -10,12 +10,12 @@ class Membership {
   // `known` is the setting as of its start, which it gives etcd if that has an earlier one.
   Membership(Node& node, Kv& kv, StoreProof& proof, FailureSetting known, int64_t pid, std::string dir);
 
-  // True once etcd shows this incarnation in the state that node.draining calls for.
+  // True once etcd shows this incarnation in the state that node.draining() calls for.
   [[nodiscard]] bool in_effect() const;
   // True if another process has joined under this helper's id. This one then stays out of the pool.
   [[nodiscard]] bool displaced() const { return displaced_; }
   [[nodiscard]] bool may_have_joined() const { return asked_to_join_; }
-  // Call it when node.draining has been set.
+  // Call it when the node is draining.
   void update() { changed_.ring(); }
   Task<> leave();
 

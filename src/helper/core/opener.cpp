@@ -122,7 +122,7 @@ Task<Result<RunRef>> Opener::pursue(ArrangeRun request) {
 }
 
 void Opener::wake(const RunId& run) {
-  if (node_.draining || !node_.directory.loaded() || delegated_.contains(run)) return;
+  if (node_.draining() || !node_.directory.loaded() || delegated_.contains(run)) return;
   if (run.uid != RunUid::kUnknown && check_name("a name", run.name) && run.run.size() <= kMaxNameBytes)
     scope_.spawn(reopen(run));
 }
@@ -131,7 +131,7 @@ Task<> Opener::reopen(RunId run) {
   const ArrangeRun request{.run = std::move(run)};
   const Result<RunRef> outcome = co_await pursue(request);
   if (!outcome && (outcome.error().code == Code::kClosed || outcome.error().code == Code::kConflict))
-    node_.removed.note(request.run, outcome.error(), node_.loop.now());
+    removed_.note(request.run, outcome.error(), node_.loop.now());
 }
 
 // Succeeds once there is a verdict, whichever it is.
@@ -174,7 +174,7 @@ Task<> Opener::answer(ArrangeRun request, Caller caller) {
     request.run = declaration->id = declaration->id.by_name();
     request.declaration = std::move(*declaration);
   }
-  if (node_.draining) co_return caller.refuse({Code::kUnavailable, "the helper is draining"});
+  if (node_.draining()) co_return caller.refuse({Code::kUnavailable, "the helper is draining"});
   const Result<RunRef> run = co_await arrange(std::move(request));
   caller.reply(run ? Arranged{.run = **run} : Arranged{run.error().code, run.error().message});
 }
@@ -245,7 +245,7 @@ Task<Result<>> Opener::enter(ArrangeRun request, Instant deadline) {
   std::optional<Result<RunEntry>> found;
   do {
     found = co_await reading.within(kOpenTime);
-  } while (!found && !node_.draining && node_.loop.now() < give_up);
+  } while (!found && !node_.draining() && node_.loop.now() < give_up);
   if (!found) co_return fail(Code::kUnavailable, "the store does not answer");
   if (!*found)
     co_return fail(found->error().code == Code::kNotFound && !request.declaration ? removed_error(request.run)

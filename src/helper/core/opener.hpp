@@ -5,7 +5,9 @@
 
 #include "common/async/semaphore.hpp"
 #include "helper/core/keeper.hpp"
+#include "helper/core/removed_runs.hpp"
 #include "helper/core/run_looks.hpp"
+#include "helper/node/run_waker.hpp"
 
 namespace tp {
 
@@ -27,15 +29,16 @@ struct ArrangeRun {
   MSGPACK_DEFINE(run, declaration, user, removed, ahead)
 };
 
-class Opener {
+class Opener final : public RunWaker {
  public:
   Opener(Node& node, Members& members, Keeper& keeper, RunLooks& looks);
 
   // The run, once it takes blocks. If its ledger is still parked after a few seconds, the run as it is.
   Task<Result<RunRef>> open(Declaration declaration, Principal who);
-  // Brings back a run that has left the pool, and has a parked ledger given members, since a sender wants it.
-  // A closed run comes back closed.
-  void wake(const RunId& run);
+  void wake(const RunId& run) override;
+  [[nodiscard]] Error refusal(const RunId& run, const Error& unknown) const override {
+    return removed_.refusal(run, unknown, node_.loop.now());
+  }
 
  private:
   using Verdict = std::optional<Result<RunRef>>;
@@ -57,6 +60,7 @@ class Opener {
   Members& members_;
   Keeper& keeper_;
   RunLooks& looks_;
+  RemovedRuns removed_;
   std::map<RunId, Signal> delegated_;  // With the opens that wait behind the one at work.
   std::set<RunId> declaring_;
   std::map<RunId, bool> giving_way_;  // False for a while after the others have had their time.

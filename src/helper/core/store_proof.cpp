@@ -76,7 +76,9 @@ bool StoreProof::is_proved() const {
   return anchor_ != Incarnation{} && anchor_ == node_.directory.anchor().identity.incarnation;
 }
 
-bool StoreProof::may_join() const { return is_proved() || (!missed_since_ && (put_off_ || node_.draining)); }
+bool StoreProof::may_join() const {
+  return is_proved() || (!missed_since_ && (put_off_ || node_.draining()));
+}
 
 void StoreProof::update() {
   workers_.gate().set_open(is_proved());

@@ -11,15 +11,15 @@ constexpr Duration kReportSpacing = 250us;
 
 }  // namespace
 
-UserReports::UserReports(Node& node, const Intake& intake) : node_(node), intake_(intake) {
+void UserReports::start(HeldByUser held_by_user) {
   // So that a user's first block finds their allowance known.
   node_.directory.observe([this] {
     for (const RunId& id : node_.directory.changed_runs()) {
-      const std::string user = node_.owner_of(id);
-      if (!node_.allowances.has_met(user)) node_.note_user(user);
+      const std::string user = node_.directory.owner_of(id);
+      if (!allowances_.has_met(user)) meter_.note_active(user);
     }
   });
-  scope_.spawn(keep_reporting());
+  scope_.spawn(keep_reporting(std::move(held_by_user)));
 }
 
 Identity UserReports::accountant() {
@@ -30,13 +30,13 @@ Identity UserReports::accountant() {
   return node_.self;
 }
 
-Task<> UserReports::keep_reporting() {
+Task<> UserReports::keep_reporting(HeldByUser held_by_user) {
   const Inbox<Answer<ReportUsers::Reply>> answers(node_.loop);
   for (;;) {
     const Instant began = node_.loop.now();
-    ReportUsers report{node_.self.incarnation, node_.allowances.reports(intake_.held_by_user(), began)};
+    ReportUsers report{node_.self.incarnation, allowances_.reports(held_by_user(), began)};
     if (report.users.empty()) {
-      co_await node_.report_due;
+      co_await report_due_;
       continue;
     }
     const Identity to = accountant();
@@ -44,13 +44,13 @@ Task<> UserReports::keep_reporting() {
     const Answer<ReportUsers::Reply> answer = co_await answers;
     if (answer.result) {
       for (const auto& [user, allowance] : *answer.result)
-        node_.allowances.note_answer(user, report.users[user], allowance);
+        allowances_.note_answer(user, report.users[user], allowance);
     } else {
       node_.count("accountant_failed");
-      if (shunned_until_.emplace(to.incarnation, began + kLongestRest).second) node_.report_due.ring();
+      if (shunned_until_.emplace(to.incarnation, began + kLongestRest).second) report_due_.ring();
     }
     co_await sleep(node_.loop, kReportSpacing * static_cast<int64_t>(node_.directory.ring().size()));
-    co_await node_.report_due.until(began + kReportPeriod);
+    co_await report_due_.until(began + kReportPeriod);
   }
 }
 

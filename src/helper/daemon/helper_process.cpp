@@ -20,7 +20,6 @@
 #include "helper/daemon/revocations.hpp"
 #include "helper/daemon/stop_signals.hpp"
 #include "helper/disk/segment_journal.hpp"
-#include "helper/publish/assembler.hpp"
 #include "helper/setup/helper_folder.hpp"
 #include "helper/setup/services.hpp"
 #include "helper/upkeep/dean.hpp"
@@ -134,8 +133,8 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   Revocations revocations(helper.node(), env.network, store, config.dir);
   OwnerDesk owner_desk(helper.node());
   upkeep::Dean dean(helper.node());
-  upkeep::Visitor visitor(helper.node());
-  helper.assembler().on_upkeep_due = std::bind_front(&upkeep::Dean::note_published, &dean);
+  upkeep::Visitor visitor(helper.node(), helper.users());
+  helper.on_upkeep_due(std::bind_front(&upkeep::Dean::note_published, &dean));
   bool leaving = false;
   Scope scope;
   const auto drain = [&] {

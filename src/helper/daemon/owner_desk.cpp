@@ -54,7 +54,7 @@ Task<> OwnerDesk::remove(RemoveResults order, Caller caller) {
 Task<> OwnerDesk::work_in_turn(Work work, Caller caller) {
   constexpr Duration kLongestWaitForTurn = 10s;
   const std::string user = caller.principal().user;
-  if (node_.draining) co_return caller.refuse({Code::kUnavailable, "the helper is draining"});
+  if (node_.draining()) co_return caller.refuse({Code::kUnavailable, "the helper is draining"});
   upkeep::Job job(node_, caller, Lane::kOwners);
   for (const Instant deadline = node_.loop.now() + kLongestWaitForTurn; !served_.insert(user).second;) {
     if (node_.loop.now() > deadline)

@@ -11,13 +11,14 @@ constexpr const char* kNotThisHelper = "another helper has its address";
 
 }  // namespace
 
-Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes, DepotHooks hooks)
+Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes, uint64_t cache_bytes,
+             DepotHooks hooks)
     : node_(node),
       holdings_(node, journal, disk_bytes, cache_bytes),
       stripes_(node, journal),
       disk_watch_(node, journal, "records", [this] { return any_entry(); }),
       presence_(node),
-      write_back_(node, holdings_, stripes_, std::move(hooks.intake_load)),
+      write_back_(node, holdings_, stripes_, users, std::move(hooks.intake_load)),
       watchlist_(node, holdings_, write_back_),
       watch_(node, holdings_, write_back_, watchlist_, presence_),
       parity_watch_(node, holdings_, stripes_, presence_),
@@ -78,15 +79,10 @@ std::optional<Journal::EntryId> Depot::any_entry() const {
   return stripes_.by_step().empty() ? std::nullopt : stripes_.by_step().begin()->second.front()->entry;
 }
 
-bool Depot::is_late(const StepName& step) const {
-  const auto gap = node_.gaps.find(step.run);
-  return gap != node_.gaps.end() && gap->second == step.step;
-}
-
 // Later steps can leave neither the staging space nor a full store until this one has its blocks. On a disk
 // that is nearly full they come a few at a time, so that there is room to store each.
 bool Depot::takes_late(const StepName& step) const {
-  if (!is_late(step)) return false;
+  if (!write_back_.room().is_late(step)) return false;
   return !full_for_repairs() || (holdings_.only_disk_is_short() && !holdings_.batches().contains(step));
 }
 
@@ -95,15 +91,16 @@ std::function<void(Result<>)> Depot::admit(const StepName& step, std::function<v
     return Result<>(fail(Code::kUnavailable, "the helper {}", why));
   };
   // A disk that has just recovered may be the only place for a copy. Partners do not count on it yet.
-  const bool is_full = holdings_.disk_full() && !(is_late(step) && holdings_.only_disk_is_short());
-  if (node_.draining || disk_watch_.fails_now() || is_full) {
+  const bool is_full =
+      holdings_.disk_full() && !(write_back_.room().is_late(step) && holdings_.only_disk_is_short());
+  if (node_.draining() || disk_watch_.fails_now() || is_full) {
     const char* const trouble = disk_watch_.fails_now() ? "has a failing disk" : "has no staging space left";
-    const Result<> refused = refusal(node_.draining ? "is draining" : trouble);
+    const Result<> refused = refusal(node_.draining() ? "is draining" : trouble);
     node_.loop.post([refused, done = std::move(done)] { done(refused); });
     return nullptr;
   }
   return [this, refusal, done = std::move(done)](const Result<>& synced) {
-    done(node_.draining ? refusal("is draining") : synced);
+    done(node_.draining() ? refusal("is draining") : synced);
   };
 }
 

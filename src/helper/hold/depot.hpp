@@ -11,7 +11,8 @@ namespace tp {
 
 class Depot {
  public:
-  Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes, DepotHooks hooks);
+  Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes, uint64_t cache_bytes,
+        DepotHooks hooks);
 
   // Records of one step, with one sync for all. `done` runs later, once every one is synced here, or with an
   // error. One that is held already counts once it is synced. A helper that drains, or whose disk is full or
@@ -31,7 +32,7 @@ class Depot {
   // A piece has been refused for want of room, so what it holds must not wait.
   void note_refusal();
 
-  // Writes all that it holds. Call it once node.draining is set.
+  // Writes all that it holds. Call it once the node is draining.
   void drain();
   // What keeps a draining helper from leaving, or null.
   [[nodiscard]] const char* drain_obstacle() const;
@@ -50,7 +51,6 @@ class Depot {
   [[nodiscard]] bool store_full() const { return write_back_.store_full(); }
 
  private:
-  [[nodiscard]] bool is_late(const StepName& step) const;
   [[nodiscard]] std::optional<Journal::EntryId> any_entry() const;
   void note_raise();
   // Empty if it has refused. Otherwise what to call once the bytes are synced.

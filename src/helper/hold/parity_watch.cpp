@@ -18,7 +18,7 @@ void ParityWatch::start() {
 Task<> ParityWatch::run() {
   while (!stripes_.by_step().empty()) {
     co_await look_.within(kLookInterval);
-    if (node_.draining && !drain_began_) drain_began_ = node_.loop.now();
+    if (node_.draining() && !drain_began_) drain_began_ = node_.loop.now();
     look();
   }
   running_ = false;
@@ -52,14 +52,14 @@ void ParityWatch::look() {
 bool ParityWatch::is_time_to_ask(const Holder& holder) const {
   if (holder.is_asked) return false;
   if (holder.is_in_doubt || (drain_began_ && holder.asked <= *drain_began_)) return true;
-  const bool hurry = node_.draining || holdings_.crowded();
+  const bool hurry = node_.draining() || holdings_.crowded();
   return node_.loop.now() - holder.asked >= (hurry ? kCrowdedSurveyInterval : kSurveyInterval);
 }
 
 Task<> ParityWatch::ask(uint64_t disk, Identity helper, std::vector<Watched> records) {
   Holder& holder = holders_.at(disk);
   holder = {.asked = node_.loop.now(), .is_asked = true, .incarnation = helper.incarnation};
-  StillHolding question{helper.id, node_.self.incarnation, {}, node_.draining || holdings_.crowded()};
+  StillHolding question{helper.id, node_.self.incarnation, {}, node_.draining() || holdings_.crowded()};
   for (const auto& [stripe, member] : records) {
     question.records.emplace_back(stripe->step, member->version);
     question.rows.push_back(stripe->row);

@@ -96,7 +96,7 @@ void Rebuilder::note_outcome(const Round& round, const Result<>& outcome) {
 // hand.
 std::vector<StripeRef> Rebuilder::due_stripes() const {
   // Records that are only overdue must not take the room that is kept for repairs.
-  const bool is_short = holdings_.full() && !node_.draining;
+  const bool is_short = holdings_.full() && !node_.draining();
   const auto is_ready = [&](const StripeRef& one) {
     if (!one->storing.may_begin(node_.loop.now()) || !is_due(one)) return false;
     return is_awaited(*one) || (!one->rebuilding.is_under_way &&
@@ -147,7 +147,7 @@ Task<Result<>> Rebuilder::work(Round round) {
   for (const StripeRef& stripe : outcome->stuck) {
     // Each sibling can spoil one try, by going from its holder to the store after the look there.
     if (++stripe->failures_with_store <= stripe->members.size() || !stripe->stuck_since) continue;
-    if (!node_.draining && node_.loop.now() - *stripe->stuck_since < kHopelessAfter) continue;
+    if (!node_.draining() && node_.loop.now() - *stripe->stuck_since < kHopelessAfter) continue;
     const Result<> left = co_await leave_in_store(stripe);
     if (!left) co_return left;
   }

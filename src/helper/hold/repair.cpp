@@ -54,11 +54,11 @@ Task<> Repair::run() {
 
 void Repair::make_plan() {
   const Instant exposed_since = plan_.exposure.since;
-  const bool passes_all_on = node_.draining && store_is_stuck_();
+  const bool passes_all_on = node_.draining() && store_is_stuck_();
   const std::set<StepName>& listed = watchlist_.steps();
   plan_ = planner_.plan(passes_all_on ? holdings_.steps() : std::vector(listed.begin(), listed.end()),
                         passes_all_on);
-  plan_.has_more |= node_.draining;
+  plan_.has_more |= node_.draining();
   planned_ = node_.loop.now();
   is_outdated_ = false;
   if (plan_.exposure.bytes == 0 && exposed_since <= planned_ - kWorthALogLine)
@@ -128,7 +128,7 @@ Task<bool> Repair::rebuild(RepairJob job) {
 
 Task<bool> Repair::copy_records(RepairJob job, std::optional<Loaded> loaded) {
   Errand errand = job.remedy == Remedy::kSpread ? Errand::kSpread : Errand::kRepair;
-  if (node_.draining) errand = Errand::kPassOn;
+  if (node_.draining()) errand = Errand::kPassOn;
   for (const HeldRef& held : job.records) held->copying.is_under_way = true;
   if (!loaded) loaded = co_await holdings_.load(job.records);
   std::vector<Holders> placed;

@@ -101,9 +101,9 @@ void RepairPlanner::add_record(RepairPlan& plan, const HeldRef& held, bool passe
   held->lacks_since = lacks_a_copy ? std::min(held->lacks_since, now) : Instant::max();
 
   // A drainer counts on no earlier partner, which may be draining too and counting on this helper.
-  if (node_.draining) cover.partners.clear();
+  if (node_.draining()) cover.partners.clear();
   const bool spreads =
-      cover.lack == Cover::Lack::kDomain && !node_.draining && presence_.is_there(held->packer) == false;
+      cover.lack == Cover::Lack::kDomain && !node_.draining() && presence_.is_there(held->packer) == false;
   if (!lacks_a_copy && !spreads && !passes_on) return;
   const bool is_anothers = lacks_a_copy && falls_to_one_of(cover.partners, held->version.bytes);
   if (is_anothers && now - held->lacks_since < kAnothersTurn) return;
@@ -145,12 +145,13 @@ Cover RepairPlanner::cover_of(const Held& held) {
 
 Cover RepairPlanner::cover_of(const HeldStripe& stripe) {
   if (!stripe.entry || !stripe.stuck_since) return {};
-  if (node_.draining) return {Cover::Lack::kCopy};
+  if (node_.draining()) return {Cover::Lack::kCopy};
   return stripe.is_broken() ? cover_by(stripe.partners, node_, presence_) : Cover();
 }
 
 bool RepairPlanner::has_helpers_besides(const Holders& partners) const {
-  return node_.directory.ring().size() > (node_.draining ? node_.directory.failures() : 1 + partners.size());
+  return node_.directory.ring().size() >
+         (node_.draining() ? node_.directory.failures() : 1 + partners.size());
 }
 
 }  // namespace tp

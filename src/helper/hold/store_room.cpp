@@ -13,13 +13,8 @@ constexpr Duration kBallastLookInterval = 2s;
 
 }  // namespace
 
-StoreRoom::StoreRoom(Node& node, const Holdings& holdings) : node_(node), holdings_(holdings) {
-  node_.rpc.serve<FindGap>(Access::kPoolKey, [this](const FindGap& question, const Caller& caller) {
-    const StepClock* clock = node_.traffic.clock_of(question.run);
-    if (clock == nullptr) return caller.refuse({Code::kUnavailable, "it is no member of the run's ledger"});
-    caller.reply(clock->gap(node_.loop.now()));
-  });
-}
+StoreRoom::StoreRoom(Node& node, const Holdings& holdings, UserMeter& users)
+    : node_(node), holdings_(holdings), users_(users) {}
 
 void StoreRoom::note_backlog() { wary_until_ = node_.loop.now() + kWaryFor; }
 
@@ -37,8 +32,8 @@ Task<bool> StoreRoom::is_moving(StepName step) {
     if (!answer.result) continue;
     const std::optional<StepGap>& gap = *answer.result;
     if (gap && gap->step < step.step) {
-      std::erase_if(node_.gaps, [this](const auto& item) { return !node_.directory.run(item.first); });
-      node_.gaps[step.run] = gap->step;
+      std::erase_if(gaps_, [this](const auto& item) { return !node_.directory.run(item.first); });
+      gaps_[step.run] = gap->step;
     }
     co_return !gap || step.step <= gap->step + 1;
   }
@@ -54,7 +49,7 @@ Task<> StoreRoom::await_allowance(RunId run) {
 }
 
 Task<Result<>> StoreRoom::make_for(StepName step, uint64_t bytes) {
-  node_.note_user(node_.owner_of(step.run));
+  users_.note_active(node_.directory.owner_of(step.run));
   if (leaves_free(step.run) == UINT64_MAX) co_await await_allowance(step.run);
   if (std::exchange(was_full_, false)) {
     const Result<> restored = co_await node_.in_store(Lane::kBulk, restore_control_ballast);
@@ -62,7 +57,7 @@ Task<Result<>> StoreRoom::make_for(StepName step, uint64_t bytes) {
   }
   if (step.step == 0) co_return Result<>();
   const bool moves = co_await is_moving(step);
-  if (const uint64_t kept = node_.allowances.last_part(node_.owner_of(step.run)); kept > 0) {
+  if (const uint64_t kept = users_.allowances().last_part(node_.directory.owner_of(step.run)); kept > 0) {
     const Result<> may = co_await node_.in_store(Lane::kBulk, check_next_or_free, step, kept + bytes);
     if (!may) co_return may;
   }
@@ -74,7 +69,7 @@ Task<Result<>> StoreRoom::make_for(StepName step, uint64_t bytes) {
 }
 
 Task<bool> StoreRoom::has_a_late_step() {
-  const std::map<RunId, StepIndex> gaps = node_.gaps;
+  const std::map<RunId, StepIndex> gaps = gaps_;
   for (const auto& [run, step] : gaps) {
     const RunRef entry = node_.directory.run(run);
     if (!entry || entry->ledger.parked()) continue;

@@ -3,12 +3,13 @@
 #pragma once
 
 #include "helper/hold/holdings.hpp"
+#include "helper/node/user_meter.hpp"
 
 namespace tp {
 
 class StoreRoom {
  public:
-  StoreRoom(Node& node, const Holdings& holdings);
+  StoreRoom(Node& node, const Holdings& holdings, UserMeter& users);
 
   // After a write that failed, or for records from an earlier life: a backlog may meet a store with little
   // room.
@@ -18,10 +19,15 @@ class StoreRoom {
   Task<Result<>> make_for(StepName step, uint64_t bytes);
   // What a pack of the run must leave to other users. An owner of whom nothing is known yet leaves the most.
   [[nodiscard]] uint64_t leaves_free(const RunId& run) const {
-    return node_.allowances.leaves_free(node_.owner_of(run)).value_or(UINT64_MAX);
+    return users_.allowances().leaves_free(node_.directory.owner_of(run)).value_or(UINT64_MAX);
   }
   // The store may be short of room.
   [[nodiscard]] bool is_wary() const { return node_.loop.now() < wary_until_; }
+  // Packs of later steps have waited for this one.
+  [[nodiscard]] bool is_late(const StepName& step) const {
+    const auto gap = gaps_.find(step.run);
+    return gap != gaps_.end() && gap->second == step.step;
+  }
 
  private:
   Task<> await_allowance(RunId run);
@@ -31,6 +37,8 @@ class StoreRoom {
 
   Node& node_;
   const Holdings& holdings_;
+  UserMeter& users_;
+  std::map<RunId, StepIndex> gaps_;  // The step for which each run last had packs of later ones held here.
   Instant wary_until_;
   bool was_full_ = false;  // And the ballast for control files has not been seen whole since.
   bool uses_ballast_ = false;

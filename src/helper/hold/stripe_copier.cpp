@@ -22,7 +22,7 @@ std::optional<Identity> StripeCopier::choose(const std::vector<Identity>& holder
 
 Task<bool> StripeCopier::copy(StripeRef held, Cover cover) {
   std::erase_if(rests_until_, [this](const auto& item) { return item.second <= node_.loop.now(); });
-  const bool leaving = node_.draining;
+  const bool leaving = node_.draining();
   const bool may_share_domain = cover.lack == Cover::Lack::kCopy &&
                                 (!leaving || node_.directory.domain_count() <= node_.directory.failures());
   std::vector<Identity> holders;

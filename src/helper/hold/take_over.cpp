@@ -24,7 +24,7 @@ std::vector<size_t> unprotected_members(const HeldStripe& stripe, const Node& no
   std::vector<size_t> positions;
   for (size_t i = 0; i < stripe.members.size(); ++i) {
     const HeldStripe::Member& member = stripe.members[i];
-    if (!member.is_safe() && (takes_all || member.is_missing() || (member.is_due() && node.draining)))
+    if (!member.is_safe() && (takes_all || member.is_missing() || (member.is_due() && node.draining())))
       positions.push_back(i);
   }
   return positions;

@@ -49,13 +49,13 @@ Result<> put_pack(Store& store, const StepName& step, const std::string& name,
 
 }  // namespace
 
-WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes,
+WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, UserMeter& users,
                      std::function<IntakeLoad()> intake_load)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
       intake_load_(std::move(intake_load)),
-      room_(node, holdings),
+      room_(node, holdings, users),
       work_(node.loop),
       written_(node.loop) {
   node_.serve(this, &WriteBack::on_stored);
@@ -122,7 +122,7 @@ Task<> WriteBack::run_writer(Takes takes) {
   for (;;) {
     const bool crowded = holdings_.crowded();
     const bool yielding =
-        !pending_.empty() && !crowded && !node_.draining && intake_load_() == IntakeLoad::kPressed;
+        !pending_.empty() && !crowded && !node_.draining() && intake_load_() == IntakeLoad::kPressed;
     const std::optional<PackQueue::DueStep> earliest =
         schedule_.next({takes, yielding, crowded}, node_.loop.now());
     if (const Instant due = earliest ? earliest->first : Instant::max();
@@ -222,7 +222,7 @@ void WriteBack::put_back(Pending& pending, std::span<const HeldRef> records) {
   pending.bytes = 0;
   for (const HeldRef& held : left) {
     if (is_gone(held)) continue;
-    if (!node_.draining && node_.directory.is_active(held->packer)) {
+    if (!node_.draining() && node_.directory.is_active(held->packer)) {
       held->role = Held::Role::kBackup;
     } else {
       enqueue(pending, held);

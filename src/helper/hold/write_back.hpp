@@ -15,7 +15,8 @@ namespace tp {
 
 class WriteBack {
  public:
-  WriteBack(Node& node, Holdings& holdings, Stripes& stripes, std::function<IntakeLoad()> intake_load);
+  WriteBack(Node& node, Holdings& holdings, Stripes& stripes, UserMeter& users,
+            std::function<IntakeLoad()> intake_load);
 
   // Makes this helper the packer of those that are synced. They wait for more for at most `longest`.
   void take(const StepName& step, std::span<const HeldRef> records, Duration longest = kLongestWait);
@@ -37,6 +38,7 @@ class WriteBack {
   }
   // True while records wait because the store has said that it has no space.
   [[nodiscard]] bool store_full() const { return !lacking_room_.empty(); }
+  [[nodiscard]] const StoreRoom& room() const { return room_; }
 
  private:
   using Takes = PackQueue::Takes;

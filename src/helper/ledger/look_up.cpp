@@ -126,7 +126,7 @@ Task<bool> has_its_votes(Node& node, RunRef run) {
 // Its folder may be put back, so a helper keeps its votes for as long as it stays.
 Task<Result<>> let_go(Node& node, Members& members, RunId run) {
   for (const std::shared_ptr<Member>& member : members.of_run(run)) {
-    if (member->life().is_over() || (member->acceptor().has_votes() && !node.draining)) continue;
+    if (member->life().is_over() || (member->acceptor().has_votes() && !node.draining())) continue;
     const CopyLife& life = member->life();
     if (member->holds_votes() && life.stage == CopyStage::kSealed && !life.accepted) {
       LedgerState state = member->state(UINT64_MAX);

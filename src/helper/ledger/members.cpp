@@ -18,7 +18,7 @@ Task<> free_by_degrees(Loop& loop, Acceptor spent) {
 
 Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) {
   node_.rpc.serve<Recall>(Access::kPoolKey, [this](const Recall& request, const Caller& caller) {
-    caller.reply(node_.published.find(request.step, request.slots));
+    caller.reply(recent_digests_.find(request.step, request.slots));
   });
   node_.serve(this, &Members::on_prepare);
   node_.serve(this, &Members::on_accept);

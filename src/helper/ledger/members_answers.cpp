@@ -46,7 +46,7 @@ void Members::on_accept(const Accept& request, const Caller& caller) {
 void Members::on_published(const Published& notice, const Caller& /*caller*/) {
   const auto member = addressed(notice.to);
   if (!member) return;
-  node_.published.note({member->run(), notice.published - 1}, notice.blocks);
+  recent_digests_.note({member->run(), notice.published - 1}, notice.blocks);
   member->handle(member_event::Advanced{notice.published, notice.handoff});
 }
 
@@ -100,7 +100,7 @@ Result<> Members::check_driver(Incarnation driver) const {
 
 Result<> Members::check_target(Incarnation to, Incarnation driver, bool last_resort) const {
   if (to != node_.self.incarnation) return fail(Code::kUnavailable, "the helper has restarted");
-  if (is_closed_ || (node_.draining && !last_resort))
+  if (is_closed_ || (node_.draining() && !last_resort))
     return fail(Code::kUnavailable, "the helper is draining");
   return check_driver(driver);
 }

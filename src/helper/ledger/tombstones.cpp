@@ -58,7 +58,7 @@ Task<Result<>> tell_fellows(Node& node, Members& members, RunId run) {
     for (const HelperEntry* fellow : untold_fellows(node, *tombstone)) names.insert(fellow->identity.id);
   }
   for (const Identity& member : head.members) {
-    if (node.draining && member.id != node.self.id) names.insert(member.id);
+    if (node.draining() && member.id != node.self.id) names.insert(member.id);
   }
   const Inbox<Answer<bool>> answers(node.loop);
   std::vector<HelperId> asked;

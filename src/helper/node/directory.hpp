@@ -59,6 +59,11 @@ class Directory {
 
   [[nodiscard]] const std::map<RunId, RunRef>& runs() const { return runs_; }
   [[nodiscard]] RunRef run(const RunId& id) const;  // Null if unknown, or if it has left the pool.
+  // Empty for the pool's key, and if the run is not known here.
+  [[nodiscard]] std::string owner_of(const RunId& id) const {
+    const RunRef known = run(id);
+    return known ? known->owner : "";
+  }
   // The same, but an id without a uid finds the newest run of its name.
   [[nodiscard]] RunRef find(const RunId& id, RunUid other_than = RunUid::kUnknown) const;
   // What etcd has of the run, or null.

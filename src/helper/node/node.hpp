@@ -1,15 +1,12 @@
-// What all the parts of a helper share.
+// Who a helper is, and its ways to the world: the loop, other helpers, etcd and the store. Parts do not talk
+// to each other through it. What one needs of another is given to its constructor, in core/helper.cpp.
 #pragma once
 
 #include "common/async/peers.hpp"
 #include "common/async/task.hpp"
 #include "common/format/ledger_snapshot.hpp"
 #include "common/store/store.hpp"
-#include "common/usage/account.hpp"
-#include "helper/node/digest_memory.hpp"
 #include "helper/node/directory.hpp"
-#include "helper/node/removed_runs.hpp"
-#include "helper/node/traffic.hpp"
 
 namespace tp {
 
@@ -22,8 +19,10 @@ struct Answer {
 
 class Node {
  public:
-  Node(Identity identity, Loop& loop, Network& network, Kv& kv, Workers& workers, Store& store)
+  Node(Identity identity, Loop& loop, Network& network, Kv& kv, Workers& workers, Store& store,
+       PoolName pool = {})
       : self(std::move(identity)),
+        pool(std::move(pool)),
         loop(loop),
         rpc(loop, network),
         peers(rpc),
@@ -53,11 +52,13 @@ class Node {
     const bool watched = std::ranges::any_of(
         transaction.puts, [](const auto& put) { return put.first.starts_with(keys::kWatched); });
     kv_.transact(std::move(transaction), [this, watched, outcome](Result<KvOutcome> result) {
-      if (watched && result && result->won && on_written) on_written(result->revision);
+      if (watched && result && result->won && on_written_) on_written_(result->revision);
       outcome.push(std::move(result));
     });
     return outcome;
   }
+  // `listener` hears of each of those that writes a watched key.
+  void on_written(std::function<void(Revision)> listener) { on_written_ = std::move(listener); }
 
   // Calls a helper on its control link, and tags the answer with `from`.
   template <class Request>
@@ -79,37 +80,30 @@ class Node {
   }
 
   // Counts an event, for metrics and for tests that a rare path was reached. `event` is a literal.
-  void count(std::string_view event, uint64_t amount = 1) { counters[event] += amount; }
+  void count(std::string_view event, uint64_t amount = 1) { counters_[event] += amount; }
+  [[nodiscard]] const std::map<std::string_view, uint64_t>& counters() const { return counters_; }
+  [[nodiscard]] uint64_t counted(std::string_view event) const {
+    return counters_.contains(event) ? counters_.at(event) : 0;
+  }
 
-  // Empty for the pool's key, and if the run is not known here.
-  [[nodiscard]] std::string owner_of(const RunId& id) const {
-    const RunRef run = directory.run(id);
-    return run ? run->owner : "";
-  }
-  void note_user(const std::string& user) {
-    if (allowances.note_active(user, loop.now())) report_due.ring();
-  }
+  // From then until it exits, the helper takes no new work and passes on what it has.
+  void begin_draining() { draining_ = true; }
+  [[nodiscard]] bool draining() const { return draining_; }
 
   const Identity self;
-  PoolName pool;
+  const PoolName pool;
   Loop& loop;
   Rpc rpc;
   Peers peers;
   Directory directory;
-  bool draining = false;
-  std::map<std::string_view, uint64_t> counters;
-  TrafficLog traffic;
-  std::map<RunId, StepIndex> gaps;  // The step for which each run last had packs of later ones held here.
-  Allowances allowances;
-  Bell report_due{loop};  // On users, to the pool's accountant.
-  RemovedRuns removed;
-  DigestMemory published;
-  std::function<void(Revision)> on_written;  // Hears of each of this helper's writes to a watched key.
 
  private:
   Kv& kv_;
   Workers& workers_;
   Store& store_;
+  bool draining_ = false;
+  std::map<std::string_view, uint64_t> counters_;
+  std::function<void(Revision)> on_written_;
 };
 
 }  // namespace tp

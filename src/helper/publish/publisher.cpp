@@ -19,10 +19,10 @@ std::vector<BlockDigest> digests_of(std::span<const Vote> votes) {
 
 }  // namespace
 
-Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRef run,
-                     std::shared_ptr<Member> member, std::function<void()> on_rest)
+Publisher::Publisher(Node& node, PublisherParts parts, RunRef run, std::shared_ptr<Member> member,
+                     std::function<void()> on_rest)
     : node_(node),
-      assembler_(assembler),
+      parts_(parts),
       run_(std::move(run)),
       member_(std::move(member)),
       on_rest_(std::move(on_rest)),
@@ -33,9 +33,9 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
       oldest_(member_->acceptor().published()),
       clock_(member_->run(), oldest_),
       learner_(
-          node, proposer, run_, *member_, position_,
+          node, parts.proposer, run_, *member_, position_,
           {[this] { return leading_; }, [this](StepIndex published) { announce({.published = published}); }}),
-      early_flush_(node, assembler.flusher(), run_, *member_),
+      early_flush_(node, parts.assembler.flusher(), run_, *member_),
       news_(node.loop.now()),
       not_before_(news_),
       changed_(node.loop) {
@@ -46,7 +46,7 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
     if (is_old) clock_.take_over(step, acceptor.votes_in(step), is_full(step), news_);
     if (!is_old) clock_.note(step, acceptor.votes_in(step), is_full(step), news_);
   }
-  node_.traffic.add(clock_);
+  parts_.clocks.add(clock_);
   member_->listen(
       {std::bind_front(&Publisher::on_change, this), std::bind_front(&Publisher::on_handoff, this)});
   scope_.spawn(this->run());
@@ -56,7 +56,7 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
 
 Publisher::~Publisher() {
   if (procession_) procession_->cut(procession_->next_at(Procession::Gate::kVisible) + 1);
-  node_.traffic.remove(clock_);
+  parts_.clocks.remove(clock_);
   member_->listen({});
   member_->handle(member_event::Assembling{false});
 }
@@ -129,9 +129,9 @@ Task<> Publisher::publish_from(StepIndex first) {
       } else if (attempt.step == oldest_) {
         note_problem(std::move(attempt.outcome));
       }
-    } else if (auto room = may_prepare(next)
-                               ? assembler_.room_ahead(run_->declaration, member_->acceptor().votes_in(next))
-                               : nullptr) {
+    } else if (auto room = may_prepare(next) ? parts_.assembler.room_ahead(run_->declaration,
+                                                                           member_->acceptor().votes_in(next))
+                                             : nullptr) {
       node_.count("steps_prepared_ahead");
       begin(next++, std::move(room));
     } else {
@@ -172,7 +172,8 @@ Task<> Publisher::try_step(Attempt& attempt) {
     note_assembling();
     changed_.ring();
     attempt.blocks = digests_of(*votes);
-    attempt.outcome = co_await assembler_.publish(run_, step, std::move(*votes), procession_, attempt.times);
+    attempt.outcome =
+        co_await parts_.assembler.publish(run_, step, std::move(*votes), procession_, attempt.times);
   }
   // Whoever has published it instead is likely to be at the next ones too.
   if (!attempt.outcome || attempt.outcome->kind != Publication::Kind::kByThisHelper) procession_->cut(step);
@@ -195,9 +196,9 @@ void Publisher::note_visible(Attempt& attempt) {
     procession_->cut(notice.published);
   }
   notice.blocks = std::move(attempt.blocks);
-  node_.published.note({member_->run(), attempt.step}, notice.blocks);
+  parts_.digests.note({member_->run(), attempt.step}, notice.blocks);
   announce(std::move(notice));
-  node_.traffic.published(member_->run(), attempt.step, attempt.times.total());
+  parts_.traffic.published(member_->run(), attempt.step, attempt.times.total());
   attempt.times.count_in(node_);
   leading_ = goes_on;
 }
@@ -223,7 +224,7 @@ void Publisher::note_problem(Result<Publication> publication) {
 
 void Publisher::on_handoff(const Handoff& news) {
   lead_.note(news, node_.loop.now());
-  if (news.yields) assembler_.flusher().pass_over(run_->ledger.members.at(news.from).id);
+  if (news.yields) parts_.assembler.flusher().pass_over(run_->ledger.members.at(news.from).id);
 }
 
 void Publisher::announce(Published notice) {

@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "helper/node/step_clocks.hpp"
+#include "helper/node/traffic.hpp"
 #include "helper/publish/assembler.hpp"
 #include "helper/publish/early_flush.hpp"
 #include "helper/publish/lead.hpp"
@@ -11,11 +13,20 @@
 
 namespace tp {
 
+// What all of a helper's publishers work with, and whom they tell of their steps.
+struct PublisherParts {
+  Proposer& proposer;
+  Assembler& assembler;
+  StepClocks& clocks;
+  DigestMemory& digests;
+  TrafficLog& traffic;
+};
+
 class Publisher {
  public:
   // `run` must be in the epoch of `member`, which must be intact. `on_rest` runs when a step is published, or
   // turns out to be beyond the pool's help.
-  Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRef run, std::shared_ptr<Member> member,
+  Publisher(Node& node, PublisherParts parts, RunRef run, std::shared_ptr<Member> member,
             std::function<void()> on_rest);
   ~Publisher();
 
@@ -47,7 +58,7 @@ class Publisher {
   void on_handoff(const Handoff& news);
 
   Node& node_;
-  Assembler& assembler_;
+  PublisherParts parts_;
   RunRef run_;
   std::shared_ptr<Member> member_;
   std::function<void()> on_rest_;

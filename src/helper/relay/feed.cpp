@@ -26,11 +26,12 @@ Feed::Feed(Node& node, Kv& kv, const FeedOptions& options)
   for (const Address& seed : options.seeds) {
     if (seed != node_.self.address) relays_.push_back({.address = seed});
   }
-  node_.on_written = [this](Revision revision) {
-    lag_.wrote(revision, node_.loop.now());
-    changed_.ring();
-  };
   scope_.spawn(steer());
+}
+
+void Feed::note_written(Revision revision) {
+  lag_.wrote(revision, node_.loop.now());
+  changed_.ring();
 }
 
 Task<> Feed::steer() {

@@ -15,6 +15,8 @@ class Feed {
  public:
   Feed(Node& node, Kv& kv, const FeedOptions& options);
 
+  // This helper has written a watched key, so its sources should soon show that revision.
+  void note_written(Revision revision);
   [[nodiscard]] bool watches_etcd() const { return watching_; }
 
  private:

@@ -8,13 +8,15 @@
 
 namespace tp {
 
-Intake::Intake(Node& node, Depot& depot, Copier& copier, const Signer& signer,
-               std::function<void(const RunId&)> wake_run)
+Intake::Intake(Node& node, Depot& depot, Copier& copier, UserMeter& users, const Signer& signer,
+               RunWaker& runs, TrafficLog& traffic)
     : node_(node),
       depot_(depot),
       copier_(copier),
+      users_(users),
       signer_(signer),
-      wake_run_(std::move(wake_run)),
+      runs_(runs),
+      traffic_(traffic),
       disk_(disk_of(node.self.id)),
       credit_(node.loop,
               {std::bind_front(&Intake::on_granted, this), std::bind_front(&Intake::on_refused, this),
@@ -35,17 +37,18 @@ Result<std::shared_ptr<const Declaration>> Intake::screen(const OfferPiece& offe
   std::shared_ptr<const Declaration> declaration;
   if (!offer.from_helper || !who.is_pool()) {
     const Result<RunRef> run = node_.directory.writable_run(offer.step.run, who);
-    if (run ? (*run)->ledger.parked() : run.error().code == Code::kNotFound) wake_run_(offer.step.run);
-    if (!run) return fail(node_.removed.refusal(offer.step.run, run.error(), node_.loop.now()));
+    if (run ? (*run)->ledger.parked() : run.error().code == Code::kNotFound) runs_.wake(offer.step.run);
+    if (!run) return fail(runs_.refusal(offer.step.run, run.error()));
     declaration = {*run, &(*run)->declaration};
   }
-  if (node_.draining) return fail(Code::kUnavailable, "the helper is draining");
+  if (node_.draining()) return fail(Code::kUnavailable, "the helper is draining");
   return check_room(offer, offer.repairs && who.is_pool(), !declaration).map([&] { return declaration; });
 }
 
 std::map<std::string, uint64_t> Intake::held_by_user() const {
   std::map<std::string, uint64_t> held = offered_bytes_;
-  for (const auto& [run, bytes] : depot_.holdings().held_by_run()) held[node_.owner_of(run)] += bytes;
+  for (const auto& [run, bytes] : depot_.holdings().held_by_run())
+    held[node_.directory.owner_of(run)] += bytes;
   std::erase_if(held, [](const auto& item) { return item.second == 0; });
   return held;
 }
@@ -53,10 +56,10 @@ std::map<std::string, uint64_t> Intake::held_by_user() const {
 // A late step gets in all the same, since what waits behind it can be neither published nor deleted. Parity
 // and a helper's copy add nothing to the store.
 Result<> Intake::check_room(const OfferPiece& offer, bool repairs, bool is_copy) {
-  const std::string user = repairs ? "" : node_.owner_of(offer.step.run);
-  node_.note_user(user);
+  const std::string user = repairs ? "" : node_.directory.owner_of(offer.step.run);
+  users_.note_active(user);
   if (depot_.takes_late(offer.step)) return {};
-  if (Result<> within = node_.allowances.check_quota(user);
+  if (Result<> within = users_.allowances().check_quota(user);
       !within && !is_copy && offer.stripe.empty() && !overtaken_.has(offer.step)) {
     node_.count("pieces_over_quota");
     return within;
@@ -99,7 +102,7 @@ void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffe
                           .bytes = arrival->size() + kMessageBytes,
                           .is_raw = !offer.raw.empty(),
                           .goes_first = !*run,
-                          .user = node_.owner_of(offer.step.run)};
+                          .user = node_.directory.owner_of(offer.step.run)};
   offered_bytes_[request.user] += arrival->size();
   if (const RunRef known = node_.directory.run(offer.step.run))
     request.step_bytes = arrival->step_bytes(known->declaration);
@@ -175,9 +178,9 @@ void Intake::hold(uint64_t id, Incoming& piece) {
     if (!offer.counts || !piece.run) continue;
     const uint64_t raw_bytes =
         header.part ? header.part->raw_bytes : piece.run->raw_bytes(header.slot, header.box);
-    node_.traffic.staged(offer.step.run, header.step, raw_bytes, header.body_size(), piece.first_tried,
-                         *piece.granted - piece.first_tried);
-    if (node_.allowances.note_taken(piece.owner, header.body_size())) node_.report_due.ring();
+    traffic_.staged(offer.step.run, header.step, raw_bytes, header.body_size(), piece.first_tried,
+                    *piece.granted - piece.first_tried);
+    users_.note_taken(piece.owner, header.body_size());
   }
   if (records.empty() || offer.raw.empty()) {
     piece.copied.emplace(records.size(), Receipts());

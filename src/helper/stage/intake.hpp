@@ -3,6 +3,8 @@
 
 #include "common/protocol/signer.hpp"
 #include "helper/hold/depot.hpp"
+#include "helper/node/run_waker.hpp"
+#include "helper/node/traffic.hpp"
 #include "helper/stage/arrival.hpp"
 #include "helper/stage/copier.hpp"
 #include "helper/stage/credit.hpp"
@@ -12,11 +14,10 @@ namespace tp {
 
 class Intake {
  public:
-  // `wake_run` is called for a run that is unknown here, or whose ledger is parked.
-  Intake(Node& node, Depot& depot, Copier& copier, const Signer& signer,
-         std::function<void(const RunId&)> wake_run);
+  Intake(Node& node, Depot& depot, Copier& copier, UserMeter& users, const Signer& signer, RunWaker& runs,
+         TrafficLog& traffic);
 
-  // Call it once node.draining is set. Only pieces that are being synced go on.
+  // Call it once the node is draining. Only pieces that are being synced go on.
   void close();
   [[nodiscard]] bool has_pieces() const { return !pieces_.empty(); }
   [[nodiscard]] const Credit& credit() const { return credit_; }
@@ -64,8 +65,10 @@ class Intake {
   Node& node_;
   Depot& depot_;
   Copier& copier_;
+  UserMeter& users_;
   const Signer& signer_;
-  std::function<void(const RunId&)> wake_run_;
+  RunWaker& runs_;
+  TrafficLog& traffic_;
   uint64_t disk_;
   Credit credit_;
   OvertakenSteps overtaken_{node_};

@@ -1,6 +1,7 @@
 #include "helper/stage/overtaken_steps.hpp"
 
 #include "common/protocol/admin.hpp"
+#include "common/usage/account.hpp"
 
 namespace tp {
 namespace {

@@ -24,19 +24,19 @@ struct Visitor::Spread {
   std::string owner;
 };
 
-Visitor::Visitor(Node& node) : node_(node) {
+Visitor::Visitor(Node& node, UserMeter& users) : node_(node), users_(users) {
   node_.rpc.serve<VisitRun>(Access::kPoolKey, [this](VisitRun request, const Caller& caller) {
     scope_.spawn(visit(std::move(request), caller));
   });
   node_.rpc.serve<ComputeShare>(Access::kPoolKey, [this](ComputeShare request, const Caller& caller) {
-    if (is_computing_ || node_.draining) return caller.reply(ComputeShare::Reply());
+    if (is_computing_ || node_.draining()) return caller.reply(ComputeShare::Reply());
     scope_.spawn(compute(std::move(request), caller));
   });
 }
 
 Task<> Visitor::visit(VisitRun request, Caller caller) {
   const auto earlier = visiting_.find(request.note);
-  if (node_.draining || (earlier != visiting_.end() && earlier->second->hangs()))
+  if (node_.draining() || (earlier != visiting_.end() && earlier->second->hangs()))
     co_return caller.refuse({Code::kUnavailable, "another helper must do it"});
   if (earlier != visiting_.end()) co_return caller.reply(VisitReport{.has_moved = true});
   Job job(node_, caller);
@@ -81,11 +81,11 @@ void Visitor::log(const VisitReport& report) {
 // A window leaves others three quarters of what its owner's steps must, so that it still fits once those have
 // stopped: they may have to wait for it before they can be deleted.
 Task<Result<WindowResult>> Visitor::spread(const WindowPlan& plan) {
-  node_.note_user(plan.owner);
+  users_.note_active(plan.owner);
   Spread spread{.next_helper = node_.loop.random() / 2, .owner = plan.owner};
   const auto work = [&](size_t number) {
     Share share = share_of(plan, number);
-    share.window.leaves_free = node_.allowances.leaves_free(plan.owner).value_or(UINT64_MAX) / 4 * 3;
+    share.window.leaves_free = users_.allowances().leaves_free(plan.owner).value_or(UINT64_MAX) / 4 * 3;
     return place({std::move(share)}, spread);
   };
   const size_t at_once = std::clamp<size_t>(node_.directory.ring().size(), 1, kMostSharesAtOnce);
@@ -103,8 +103,7 @@ Task<> Visitor::place(ComputeShare request, Spread& spread) {
               request, kPatience, answers);
     Answer<ComputeShare::Reply> answer = co_await answers;
     Result<ComputeShare::Reply>& reply = answer.result;
-    if (reply && reply->result && node_.allowances.note_taken(spread.owner, reply->result->stored_bytes))
-      node_.report_due.ring();
+    if (reply && reply->result) users_.note_taken(spread.owner, reply->result->stored_bytes);
     if (!spread.total) break;
     if (reply && reply->result) co_return merge_into(*spread.total, std::move(*reply->result));
     if (!reply && ++silences == kMostSilences) spread.total = fail(reply.error());

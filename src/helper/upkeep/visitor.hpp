@@ -3,6 +3,7 @@
 #pragma once
 
 #include "helper/node/node.hpp"
+#include "helper/node/user_meter.hpp"
 #include "helper/upkeep/messages.hpp"
 
 namespace tp::upkeep {
@@ -11,7 +12,7 @@ class Job;
 
 class Visitor {
  public:
-  explicit Visitor(Node& node);
+  Visitor(Node& node, UserMeter& users);
 
  private:
   struct Spread;
@@ -23,6 +24,7 @@ class Visitor {
   void log(const VisitReport& report);
 
   Node& node_;
+  UserMeter& users_;
   std::map<std::string, const Job*> visiting_;   // By note.
   std::map<std::string, std::string> problems_;  // The last that was logged of each run.
   bool is_computing_ = false;                    // One share at a time bounds its memory, and its cores.
