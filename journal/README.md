@@ -10,6 +10,7 @@ Plain bugs are not listed. They are in [bugs/](bugs), or among this folder's oth
 - [Prior art: SeerX and Colza](prior-art.md)
 - [The first design, and where it departs from the plan](design.md). **Partly superseded** by [one-judge](one-judge.md): parking and small ledgers.
 - [Staging on helpers, or writing straight to the store](staging-or-straight.md)
+- [A source tree that shows where code runs](source-layout.md)
 
 ## Writers and runs
 
