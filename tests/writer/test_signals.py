@@ -39,7 +39,7 @@ int put(int step, const void* values) {
                           .dimensions = 1, .shape = {CELLS}, .values = values};
   return tidepool_put(sim, &block);
 }
-void await_the_outage(void) {
+void await_the_test(void) {
   if (write(STDOUT_FILENO, "\n", 1) != 1 || getchar() == EOF) abort();
 }
 """
@@ -71,8 +71,15 @@ def has_stopped(pid):
     return all("State:\tT" in status.read_text() for status in Path(f"/proc/{pid}").glob("task/*/status"))
 
 
-def all_end_beside_a_stopped_pool(pool, ways, stderr=subprocess.PIPE, program=RANK, timeout=30):
+@contextlib.contextmanager
+def stopped(pool):
     helpers = pool.helper_pids().values()
+    with paused(pool):
+        wait_until(lambda: all(map(has_stopped, helpers)), what="the helpers to stop")
+        yield
+
+
+def all_end_beside_a_stopped_pool(pool, ways, stderr=subprocess.PIPE, program=RANK, timeout=30):
     pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr, text=True)
     with contextlib.ExitStack() as stack:
         ranks = []
@@ -81,8 +88,7 @@ def all_end_beside_a_stopped_pool(pool, ways, stderr=subprocess.PIPE, program=RA
             ranks.append(stack.enter_context(subprocess.Popen(command, env=environment(), **pipes)))
             stack.callback(ranks[-1].kill)
             assert ranks[-1].stdout.readline() == "\n"
-        with paused(pool):
-            wait_until(lambda: all(map(has_stopped, helpers)), what="the helpers to stop")
+        with stopped(pool):
             for rank in ranks:
                 print(file=rank.stdin, flush=True)
             errors = [rank.communicate(timeout=timeout)[1] for rank in ranks]
@@ -122,7 +128,7 @@ def test_a_failing_exit_from_a_signal_handler_keeps_its_status_and_its_timeout(p
 void fail(int number) { exit(1); }
 int main(int argc, char** argv) {
   start(argv, (tidepool_options){.buffer_bytes = sizeof zeros, .exit_timeout = 1});
-  await_the_outage();
+  await_the_test();
   if (put(0, zeros)) abort();
   signal(SIGALRM, fail);
   alarm(1);
@@ -141,7 +147,7 @@ int main(int argc, char** argv) {
   pthread_t watchdog;
   if (argv[2][0] == 'h') atexit(put_last);
   start(argv, (tidepool_options){0});
-  await_the_outage();
+  await_the_test();
   if (argv[2][0] != 'h') put_last();
   if (pthread_create(&watchdog, NULL, watch, NULL)) abort();
 }""")
@@ -158,7 +164,7 @@ void hang(void) { if (pthread_equal(pthread_self(), watchdog)) pause(); }
 int main(int argc, char** argv) {
   atexit(hang);
   start(argv, (tidepool_options){.exit_timeout = 5});
-  await_the_outage();
+  await_the_test();
   if (put(0, zeros) || pthread_create(&watchdog, NULL, watch, NULL)) abort();
 }""")
     status, errors = end_beside_a_stopped_pool(pool, "held", program=program, timeout=60)
@@ -220,3 +226,59 @@ int main(int argc, char** argv) {
     rank = run_program(program, shared_pool.file, "busy", env=environment(), timeout=60, check=False)
     assert_quiet(rank)
     assert published(shared_pool, "busy", len(rank.stdout) - 1)
+
+
+@pytest.mark.parametrize("call", ["tidepool_send(sim, &block)", "tidepool_put_within(sim, &block, 0)"],
+                         ids=["send", "put_within"])
+def test_an_exit_ends_beside_a_thread_whose_calls_do_not_wait_for_room(pool, tmp_path, call):
+    program = compiled(tmp_path, """
+void* leave(void* unused) { exit(0); }
+int main(int argc, char** argv) {
+  pthread_t other;
+  tidepool_block block = {sizeof block, .field = "u", .dtype = TIDEPOOL_FLOAT32, .dimensions = 1,
+                          .shape = {CELLS}, .values = zeros};
+  start(argv, (tidepool_options){.buffer_bytes = 16 * sizeof zeros});
+  for (;;) {
+    if (CALL != TIDEPOOL_OK) continue;
+    if (write(STDOUT_FILENO, ".", 1) != 1) abort();
+    if (++block.step == 20 && pthread_create(&other, NULL, leave, NULL)) abort();
+  }
+}""".replace("CALL", call))
+    rank = run_program(program, pool.file, "eager", env=environment(), timeout=40, check=False)
+    assert_quiet(rank)
+    assert published(pool, "eager", len(rank.stdout) - 1)
+
+
+@pytest.mark.parametrize("during", ["waiting", "copying"])
+def test_an_exit_handler_may_join_a_thread_that_puts_after_a_signal_handler_s_exit(pool, tmp_path, during):
+    """The put that the signal cuts off is first in line for room, or has all of it."""
+    program = compiled(tmp_path, """
+void leave(int number) { exit(0); }
+void* put_last(void* step) { if (put((long)step, zeros)) abort(); return NULL; }
+long steps;
+void join(void) {
+  pthread_t other;
+  await_the_test();
+  if (pthread_create(&other, NULL, put_last, (void*)steps) || pthread_join(other, NULL)) abort();
+}
+int main(int argc, char** argv) {
+  start(argv, (tidepool_options){.buffer_bytes = sizeof zeros});
+  atexit(join);
+  await_the_test();
+  signal(SIGALRM, leave);
+  signal(SIGSEGV, leave);
+  if (argv[2][0] == 'w' && (put(steps++, zeros) || alarm(1))) abort();
+  put(steps, mmap(NULL, sizeof zeros, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  abort();
+}""")
+    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    with subprocess.Popen([program, pool.file, during], env=environment(), **pipes) as rank, \
+            contextlib.ExitStack() as stack:
+        stack.callback(rank.kill)
+        assert rank.stdout.readline() == "\n"
+        with stopped(pool):
+            print(file=rank.stdin, flush=True)
+            assert rank.stdout.readline() == "\n"
+        print(file=rank.stdin, flush=True)
+        assert rank.wait(40) == 0
+    assert published(pool, during, int(during == "waiting"))

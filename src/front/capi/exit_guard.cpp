@@ -89,9 +89,10 @@ class ExitGuard {
     add_handler();
   }
   // Precedes a put, and returns the time that it took. An exit would never be done with a thread that keeps
-  // the buffer full. That thread is only slowed, since the puts in the buffer may be waiting for its block.
-  [[nodiscard]] Duration give_way(Duration timeout) const {
-    const Duration limit = std::min(timeout, unloaded_ ? kGivingWayToVerdict : kGivingWayToPuts);
+  // the buffer full, however short its timeouts. That thread is only slowed, since the puts in the buffer may
+  // be waiting for its block.
+  [[nodiscard]] Duration give_way() const {
+    const Duration limit = unloaded_ ? kGivingWayToVerdict : kGivingWayToPuts;
     Duration waited = 0s;
     for (; waits_ > 0 && leader_ != gettid() && waited < limit; waited += kGivingWayPause)
       std::this_thread::sleep_for(kGivingWayPause);
@@ -250,7 +251,7 @@ void prepare_exit_guard() { (void)ExitGuard::instance(); }
 void guard_at_exit(tidepool_pool* pool) { ExitGuard::instance().add(pool); }
 void arm_exit_guard() { ExitGuard::instance().arm(); }
 void note_loss_for_exit() { ExitGuard::instance().note_loss(); }
-Duration give_way_to_exit(Duration timeout) { return ExitGuard::instance().give_way(timeout); }
+Duration give_way_to_exit() { return ExitGuard::instance().give_way(); }
 
 void end_unclosed(tidepool_pool* pool) {
   const Duration waited = ExitGuard::instance().waited_for(pool);

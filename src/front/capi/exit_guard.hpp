@@ -13,7 +13,7 @@ void arm_exit_guard();
 // Turns an exit status of 0 into 120.
 void note_loss_for_exit();
 // Precedes a put, which is slowed while another thread's exit waits. Returns the time that it took.
-[[nodiscard]] Duration give_way_to_exit(Duration timeout);
+[[nodiscard]] Duration give_way_to_exit();
 // For a pool that is about to be freed: does what the exit would have done.
 void end_unclosed(tidepool_pool* pool);
 

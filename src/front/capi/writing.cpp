@@ -88,7 +88,7 @@ tidepool_status tidepool_put_within(tidepool_sim* sim, const tidepool_block* blo
 
 tidepool_status tidepool_put_sliced(tidepool_sim* sim, const tidepool_block* block, double seconds,
                                     double left) {
-  const tp::Duration spent = give_way_to_exit(timeout_of(seconds));
+  const tp::Duration spent = give_way_to_exit();
   return with_writer(sim, [&](Writer& writer) {
     return convert(block).and_then([&](const auto& given) {
       return writer.put(sim->run, given, sim->pool.limit(seconds) - spent, sim->pool.limit(left) - spent);

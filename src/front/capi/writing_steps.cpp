@@ -94,7 +94,7 @@ tidepool_status abandon_unless_ok(tidepool_step step, tidepool_status status) {
 
 tidepool_status put_arrays(tidepool_step step, const char* table, const tidepool_array* arrays, size_t count,
                            CallProgress& progress, double seconds) {
-  const Duration spent = give_way_to_exit(timeout_of(seconds));
+  const Duration spent = give_way_to_exit();
   return with_seat(step.sim, [&](Writer& writer, Writer::Seated seat) -> Result<> {
     if (count > kMaxFieldsInAStep)
       return fail(Code::kInvalid, "{} columns are past the limit of {} fields in a step", count,

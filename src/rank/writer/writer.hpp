@@ -8,6 +8,7 @@
 #include "rank/writer/backlog.hpp"
 #include "rank/writer/connection.hpp"
 #include "rank/writer/interruption.hpp"
+#include "rank/writer/room_claims.hpp"
 #include "rank/writer/seat_steps.hpp"
 #include "rank/writer/slabs.hpp"
 #include "rank/writer/watch.hpp"
@@ -109,11 +110,6 @@ class Writer {
 
  private:
   using Lock = std::unique_lock<std::mutex>;
-  // A put that has timed out keeps its place for a moment, since bindings wait in slices.
-  struct Waiter {
-    std::thread::id thread;
-    Instant kept_until = Instant::max();
-  };
   struct Copy {
     Run* run = nullptr;
     Backlog::Ticket ticket = 0;
@@ -160,9 +156,8 @@ class Writer {
   // A run whose puts wait in vain, if that is so for all that have any.
   Run* dead_end();
   void begin_leaving(Run& run, std::optional<StepIndex> last);
-  // Frees the room of the calling thread's copy. A signal handler that has called exit() never returns to it.
-  void end_copy();
-  [[nodiscard]] size_t held_bytes() const;
+  // With the copies under way, unless their claims have lapsed by `when`.
+  [[nodiscard]] size_t held_bytes(Instant when = Instant::min()) const;
   [[nodiscard]] std::string describe_unsaved() const;
   Result<> collect_losses();
 
@@ -176,8 +171,7 @@ class Writer {
   std::condition_variable work_;
   Instant work_due_ = Instant::max();  // When the background thread wakes by itself.
   std::list<Run> runs_;
-  std::list<Waiter> waiting_for_room_;  // First come, first served.
-  std::map<std::thread::id, size_t> copying_bytes_;
+  RoomClaims claims_;
   std::deque<Copy> copies_;
   std::deque<std::pair<Seated, PartJob>> parts_;
   bool closed_ = false;

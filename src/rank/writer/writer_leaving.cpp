@@ -67,7 +67,7 @@ Result<bool> Writer::try_finishing(Run& run, StepIndex last, Instant deadline) {
 
 Result<> Writer::wait(Duration timeout, bool closing) {
   Lock lock(mutex_);
-  end_copy();
+  claims_.end_copy(std::this_thread::get_id());  // If a signal handler has left it.
   await(
       lock, now() + timeout, [&] { return held_bytes() == 0 || dead_end() != nullptr; }, closing);
   if (held_bytes() == 0 || closed_) return {};

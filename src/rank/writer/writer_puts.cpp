@@ -9,7 +9,6 @@
 namespace tp {
 namespace {
 
-constexpr Duration kPlaceKeptFor = 100ms;
 // Each retry of a send does that work again, and it counts against the call's 2 s. The attempt does the rest.
 constexpr Duration kOnePassTime = 50ms;
 
@@ -66,9 +65,9 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout, Duratio
     const Result<SendReport> report = send(run, block);
     if (!report || report->outcome == Outcome::kSaved) return report.map([](const SendReport& /*saved*/) {});
     // It cannot be called "not taken" any more.
-    if (report->outcome == Outcome::kInDoubt && !has_time(kAnswerBy + kPlaceKeptFor)) {
+    if (report->outcome == Outcome::kInDoubt && !has_time(kAnswerBy + RoomClaims::kPlaceKeptFor)) {
       const Lock lock(mutex_);
-      copying_bytes_[std::this_thread::get_id()] = bytes;
+      claims_.begin_copy(std::this_thread::get_id(), bytes, now());
       break;
     }
     if (now() - began >= timeout) return fail(not_taken(run)({Code::kTimeout, report->reason}));
@@ -99,28 +98,24 @@ Result<> Writer::copy_to_slab(size_t bytes, Slab& slab, Lock& lock,
     copied = copy(slab.get());
   } catch (...) {
     lock.lock();
-    end_copy();
+    claims_.end_copy(std::this_thread::get_id());
     progress_.notify_all();
     throw;
   }
   lock.lock();
-  end_copy();
+  claims_.end_copy(std::this_thread::get_id());
   if (closed_) return closed();
   if (!copied) progress_.notify_all();
   return copied;
 }
 
 Result<bool> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration timeout, bool may_pass) {
+  const std::thread::id thread = std::this_thread::get_id();
   Lock lock(mutex_);
-  end_copy();
-  auto waiter = std::ranges::find(waiting_for_room_, std::this_thread::get_id(), &Waiter::thread);
-  if (waiter == waiting_for_room_.end())
-    waiter = waiting_for_room_.insert(waiter, {std::this_thread::get_id()});
-  waiter->kept_until = Instant::max();
+  claims_.end_copy(thread);  // If a signal handler has left it.
   const auto has_room = [&] {
-    while (waiting_for_room_.front().kept_until <= now()) waiting_for_room_.pop_front();
-    const size_t held = held_bytes();
-    return waiter == waiting_for_room_.begin() && (held == 0 || held + bytes <= options_.buffer_bytes);
+    const size_t held = held_bytes(now());
+    return claims_.wait(thread, now()) && (held == 0 || held + bytes <= options_.buffer_bytes);
   };
   const auto is_awaited = [&] {
     const StepIndex refused = run.watch.refused_from();
@@ -131,18 +126,18 @@ Result<bool> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration ti
   const bool fits = has_room();
   const bool ready = fits || (may_pass && is_awaited());
   if (ready || timeout <= 0s) {
-    waiting_for_room_.erase(waiter);
+    claims_.stop_waiting(thread);
   } else {
-    waiter->kept_until = now() + kPlaceKeptFor;
+    claims_.wait(thread, now(), RoomClaims::kPlaceKeptFor);
   }
-  if (!waiting_for_room_.empty()) progress_.notify_all();
+  if (claims_.has_waiters()) progress_.notify_all();
   if (Result<> admitted = admit_put(run, step); !admitted) return fail(admitted.error());
   if (Run* const stuck = ready || is_awaited() ? nullptr : dead_end())
     return stuck->watch.take_dead_end().map_error(not_taken(run)).map([] { return false; });
   if (!ready)
     return fail(Code::kTimeout, "this {} was not taken: the buffer is full. {}", unit_of(run),
                 describe_unsaved());
-  if (fits) copying_bytes_[std::this_thread::get_id()] = bytes;
+  if (fits) claims_.begin_copy(thread, bytes, now());
   return fits;
 }
 
@@ -236,11 +231,8 @@ void Writer::advance(Run& run, Lock lock) {
   }
 }
 
-void Writer::end_copy() { copying_bytes_.erase(std::this_thread::get_id()); }
-
-size_t Writer::held_bytes() const {
-  size_t bytes = 0;
-  for (const auto& [thread, copied] : copying_bytes_) bytes += copied;
+size_t Writer::held_bytes(Instant when) const {
+  size_t bytes = claims_.copying_bytes(when);
   for (const Run& run : runs_) bytes += run.backlog.held_bytes();
   return bytes;
 }
