@@ -10,8 +10,13 @@
 
 **Cost.** Threads that first need a run's static fields at the same time each read that manifest.
 
-**What is left.** OpenSSL has locks of its own, which `fork` does not take. A first version of the test forked during the process's very first requests, and about 1 run in 6 hung there. The test now reads once before it starts its threads.
-A TLS handshake may do the same, and was not tried. `test_a_child_may_be_forked_during_the_first_requests` is expected to fail.
+## OpenSSL's locks
 
-One remedy has been tried. It drives each request with `curl_multi_perform` and `curl_multi_poll`, and makes `fork` wait while any thread is in the first. Without it a child hung within five rounds in 4 of 4 runs, and with it none did in 320 rounds.
-It is not in the tree: it changes every S3 request of the helpers too, and has been neither timed nor tried with TLS.
+OpenSSL has locks of its own, which `fork` does not take. A child that was forked during the process's first requests hung there in about 1 run in 6.
+
+**Fix.** Each request is driven with `curl_multi_perform` and `curl_multi_poll`, as `curl_easy_perform` does inside. `fork` waits while any thread is in the first (`ForkDelay`), and not while one waits for the server.
+Making and ending a connection, MD5, and the end of a thread that has used OpenSSL delay it too. Warming OpenSSL up once was not chosen, since every later use takes its locks as well.
+
+**Test.** `test_a_child_may_be_forked_during_the_first_requests`.
+
+**Cost.** A fork waits for the computing that is under way, such as a part of a TLS handshake.

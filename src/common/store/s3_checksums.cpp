@@ -7,6 +7,8 @@
 #include <array>
 #include <bit>
 
+#include "common/store/openssl_use.hpp"
+
 namespace tp {
 namespace {
 
@@ -26,6 +28,7 @@ std::string crc32_text(const Buffers& body) {
 }
 
 Result<std::string> md5_text(const Buffers& body) {
+  const ForkDelay delay = use_openssl();
   const std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> state(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   bool works = state && EVP_DigestInit_ex(state.get(), EVP_md5(), nullptr) == 1;
   for (const Buffer& piece : body)

@@ -125,22 +125,22 @@ void S3Client::report(size_t gateway, bool answered) {
 }
 
 Result<S3Response> S3Client::exchange(size_t gateway, const S3Request& request) {
-  std::unique_lock lock(mutex_);
-  std::unique_ptr<S3Connection> connection = take_connection();
-  lock.unlock();
+  std::unique_ptr<S3Connection> connection = take_idle_connection();
+  if (!connection) connection = std::make_unique<S3Connection>(location_);
   auto response = connection->exchange(location_.endpoints[gateway], request);
-  lock.lock();
+  const std::lock_guard lock(mutex_);
   if (idle_.size() < kMaxIdleConnections) idle_.push_back(std::move(connection));
   return response;
 }
 
-std::unique_ptr<S3Connection> S3Client::take_connection() {
+std::unique_ptr<S3Connection> S3Client::take_idle_connection() {
+  const std::lock_guard lock(mutex_);
   if (const pid_t process = ::getpid(); std::exchange(process_, process) != process) {
     // After a fork these are the parent's. Even closing one would write to its socket.
     for (auto& inherited : idle_) std::ignore = inherited.release();
     idle_.clear();
   }
-  if (idle_.empty()) return std::make_unique<S3Connection>(location_);
+  if (idle_.empty()) return nullptr;
   std::unique_ptr<S3Connection> connection = std::move(idle_.back());
   idle_.pop_back();
   return connection;

@@ -30,7 +30,7 @@ class S3Client {
   std::optional<size_t> choose(const std::set<size_t>& tried);
   void report(size_t gateway, bool answered);
   Result<S3Response> exchange(size_t gateway, const S3Request& request);
-  std::unique_ptr<S3Connection> take_connection();
+  std::unique_ptr<S3Connection> take_idle_connection();
   void back_off(size_t round);
 
   const S3Location location_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "common/store/openssl_use.hpp"
+
 namespace tp {
 namespace {
 
@@ -14,6 +16,7 @@ constexpr long kTransferBufferBytes = 256L << 10;
 constexpr curl_off_t kMaxReservedBytes = curl_off_t{256} << 20;
 constexpr std::chrono::milliseconds kMaxConnectTime{4000};  // Lets two lost SYNs be sent again.
 constexpr long kSilencesPerRequest = 60;                    // Bounds a request that only trickles.
+constexpr int kProgressPeriodMs = 1000;
 
 // The state that libcurl's callbacks share.
 struct Transfer {
@@ -141,8 +144,33 @@ std::string percent_encode(std::string_view text) {
 }
 
 // The first curl_easy_init() sets libcurl up, which is thread-safe since 7.84.
-S3Connection::S3Connection(const S3Location& location)
-    : location_(location), curl_(curl_easy_init(), curl_easy_cleanup) {}
+S3Connection::S3Connection(const S3Location& location) : location_(location) {
+  const ForkDelay delay = use_openssl();
+  curl_.reset(curl_easy_init());
+  driver_.reset(curl_multi_init());
+  curl_multi_setopt(driver_.get(), CURLMOPT_MAXCONNECTS, static_cast<long>(location_.endpoints.size()));
+}
+
+S3Connection::~S3Connection() {
+  const ForkDelay delay = use_openssl();
+  curl_.reset();
+  driver_.reset();
+}
+
+// As curl_easy_perform(), but a fork may come while it waits for the server.
+CURLcode S3Connection::perform() {
+  CURLM* driver = driver_.get();
+  CURLMcode state = curl_multi_add_handle(driver, curl_.get());
+  for (;; state = curl_multi_poll(driver, nullptr, 0, kProgressPeriodMs, nullptr)) {
+    const ForkDelay delay = use_openssl();
+    int left = 0;
+    if (state == CURLM_OK && curl_multi_perform(driver, &left) == CURLM_OK && left > 0) continue;
+    const CURLMsg* end = curl_multi_info_read(driver, &left);
+    const CURLcode code = end == nullptr ? CURLE_FAILED_INIT : end->data.result;
+    curl_multi_remove_handle(driver, curl_.get());
+    return code;
+  }
+}
 
 void S3Connection::configure() {
   CURL* curl = curl_.get();
@@ -151,7 +179,6 @@ void S3Connection::configure() {
   curl_easy_setopt(curl, CURLOPT_QUICK_EXIT, 1L);  // A timeout does not wait for a stuck name lookup.
   curl_easy_setopt(curl, CURLOPT_SOCKOPTFUNCTION, on_socket);
   curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
-  curl_easy_setopt(curl, CURLOPT_MAXCONNECTS, static_cast<long>(location_.endpoints.size()));
   curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT_MS, std::min(silence_ms, kMaxConnectTime.count()));
   curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, kSilencesPerRequest * silence_ms);
   curl_easy_setopt(curl, CURLOPT_BUFFERSIZE, kTransferBufferBytes);
@@ -165,7 +192,7 @@ void S3Connection::configure() {
 
 Result<S3Response> S3Connection::exchange(const std::string& endpoint, const S3Request& request) {
   CURL* curl = curl_.get();
-  if (curl == nullptr) return fail(Code::kUnavailable, "libcurl could not start");
+  if (curl == nullptr || !driver_) return fail(Code::kUnavailable, "libcurl could not start");
   Transfer transfer{.curl = curl, .body = request.body, .silence_limit = location_.silence_limit};
   const HeaderList headers = headers_of(location_, request);
   std::array<char, CURL_ERROR_SIZE> detail{};
@@ -176,7 +203,7 @@ Result<S3Response> S3Connection::exchange(const std::string& endpoint, const S3R
   curl_easy_setopt(curl, CURLOPT_CUSTOMREQUEST, request.method.c_str());
   curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, detail.data());
-  const CURLcode code = curl_easy_perform(curl);
+  const CURLcode code = perform();
   S3Response response{.etag = header_of(curl, "ETag"),
                       .content_range = header_of(curl, "Content-Range"),
                       .crc32 = header_of(curl, "x-amz-checksum-crc32")};

@@ -30,17 +30,22 @@ std::string percent_encode(std::string_view text);
 // For one thread at a time. Installs no signal handler and raises no SIGPIPE.
 class S3Connection {
  public:
-  // `location` must outlive the connection.
+  // `location` must outlive the connection. No call may be made with fork_lock() held, not even these two.
   explicit S3Connection(const S3Location& location);
+  ~S3Connection();
+  S3Connection(const S3Connection&) = delete;
+  S3Connection& operator=(const S3Connection&) = delete;
 
   // Any HTTP status is a response. kTimeout or kUnavailable if there is none, or it is not provably whole.
   Result<S3Response> exchange(const std::string& endpoint, const S3Request& request);
 
  private:
   void configure();
+  CURLcode perform();
 
   const S3Location& location_;
-  std::unique_ptr<CURL, void (*)(CURL*)> curl_;
+  std::unique_ptr<CURL, void (*)(CURL*)> curl_{nullptr, curl_easy_cleanup};
+  std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)> driver_{nullptr, curl_multi_cleanup};  // Has the sockets.
 };
 
 }  // namespace tp

@@ -1,6 +1,4 @@
-"""What the README lists as known issues of reading from S3."""
-
-import pytest
+"""A child finds none of OpenSSL's locks taken, whatever its parent's threads were reading from S3."""
 
 from support.build import BUILD, ROOT, run_program
 
@@ -30,17 +28,9 @@ int main(int argc, char** argv) {
 }"""
 
 
-class Shown(Exception):
-    """The issue, and not a broken set-up."""
-
-
-@pytest.mark.xfail(raises=Shown, reason="OpenSSL has locks that no fork takes")
 def test_a_child_may_be_forked_during_the_first_requests(bucket, tmp_path):
     (tmp_path / "forking.c").write_text(FORKING)
     run_program("cc", "-pthread", f"-I{ROOT}/include", "forking.c", "-o", "forking", f"-L{BUILD}/lib",
                 f"-Wl,-rpath,{BUILD}/lib", "-ltidepool", cwd=tmp_path)
     for _ in range(20):
-        status = run_program(tmp_path / "forking", bucket.location, check=False).returncode
-        if status == 1:
-            raise Shown
-        assert status == 0
+        run_program(tmp_path / "forking", bucket.location)
