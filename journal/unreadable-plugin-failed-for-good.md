@@ -10,4 +10,13 @@
 
 **Cost.** If no helper can read the plug-in, each step takes four attempts, about 2 s, before it is published with the failure. That is why a plug-in that is merely absent from a folder with others, as after a typing error, still fails at once.
 
-**What is left.** A mount that hangs while the plug-in is loaded counts against its time limit.
+## A mount that hangs
+
+That counted against the plug-in's time limit: with one such helper of three, 3 of 8 steps were published with `ran past its time limit`, after 51 s. The helper's own look at the file could also hang for ever.
+
+**Fix.** Only the plug-in's process touches the file. It reads it through first, and says so. Until then a timeout is an interruption, and a share counts as late, so another helper joins in after a second.
+This replaces the helper's reading after a failure. All eight steps then had their result, after 20 s.
+
+**Test.** The same one, and `test_the_others_run_a_plugin_that_the_assembler_hangs_in_reading`.
+
+**What is left.** If the assembler has the hung mount, the other members defer to it as they do to a plug-in that hangs: a step waits 8 s, and 10 s for each plug-in.

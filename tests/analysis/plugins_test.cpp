@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <filesystem>
@@ -124,6 +125,11 @@ TEST(Plugins, OneThatThisMachineCannotReadIsLeftToAnother) {
   expect_interruption();
   // Reading its start gives EIO.
   std::filesystem::create_symlink("/proc/self/mem", field.options.plugin_dir + "/profile.so");
+  expect_interruption();
+  // Opening a pipe hangs, as a dead mount does.
+  std::filesystem::remove(field.options.plugin_dir + "/profile.so");
+  ASSERT_EQ(mkfifo((field.options.plugin_dir + "/profile.so").c_str(), S_IRUSR), 0);
+  field.options.plugin_seconds = 1;
   expect_interruption();
 }
 

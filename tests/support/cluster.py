@@ -24,6 +24,7 @@ class Cluster(LocalPool):
         self.etcd = Etcd(self.etcd_dir)
         self.backups = 0
         self.processes = {}
+        self.options = {}  # Further ones, by helper.
         self.ports = {name: free_port() for name in SEEDS}
         seeds = ",".join(f"127.0.0.1:{port}" for port in self.ports.values())
         self.run("init", "--etcd", self.etcd.url, "--store", self.store, "--seeds", seeds)
@@ -38,7 +39,8 @@ class Cluster(LocalPool):
             with open(self.dir / f"{name}.log", "a") as log:
                 self.processes[name] = subprocess.Popen(
                     [TIDEPOOL, "helper", self.file, "--dir", self.dir / name, "--id", name, "--domain", name,
-                     "--listen", f"127.0.0.1:{self.ports.get(name) or free_port()}"], stderr=log)
+                     "--listen", f"127.0.0.1:{self.ports.get(name) or free_port()}",
+                     *self.options.get(name, ())], stderr=log)
 
     def start(self, *names):
         self.spawn(*names)

@@ -10,6 +10,9 @@
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <limits>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -41,10 +44,14 @@ void transfer(Byte* bytes, size_t size, const Call& call) {
   }
 }
 
-[[noreturn]] void answer(Message message, std::string_view bytes) {
+void tell(Message message, std::string_view bytes) {
   const Frame frame{message, static_cast<uint32_t>(bytes.size())};
   transfer(reinterpret_cast<const char*>(&frame), sizeof frame, send);
   transfer(bytes.data(), bytes.size(), send);
+}
+
+[[noreturn]] void answer(Message message, std::string_view bytes) {
+  tell(message, bytes);
   _exit(EXIT_SUCCESS);
 }
 
@@ -76,11 +83,26 @@ void confine(rlim_t memory_bytes, pid_t parent) {
   if (getppid() != parent) _exit(EXIT_FAILURE);  // It died before the signal was asked for.
 }
 
+// Here and not in the helper, whose thread would be lost to a mount that hangs.
+void read_through(const std::filesystem::path& file) {
+  if (std::error_code error; !std::filesystem::exists(file, error) && !error) {
+    const bool may_be_unmounted = std::filesystem::is_empty(file.parent_path(), error) || error;
+    answer(may_be_unmounted ? Message::kUnreadable : Message::kFailure,
+           "is not installed: the plug-in folder has no " + file.filename().string());
+  }
+  if (!std::ifstream(file, std::ios::binary).ignore(std::numeric_limits<std::streamsize>::max()))
+    answer(Message::kUnreadable, "cannot be loaded: " + std::generic_category().message(errno));
+  tell(Message::kOutput, {});
+}
+
 const tidepool_plugin& load(const char* file) {
   void* library = dlopen(file, RTLD_NOW);
   const void* entry = library == nullptr ? nullptr : dlsym(library, "tidepool_plugin_entry");
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): glibc keeps this message for each thread.
-  if (entry == nullptr) answer(Message::kFailure, std::string("cannot be loaded: ") + dlerror());
+  if (entry == nullptr) {
+    const std::string why = dlerror();  // NOLINT(concurrency-mt-unsafe): glibc keeps it for each thread.
+    const bool is_unreadable = why.ends_with(std::generic_category().message(EIO));
+    answer(is_unreadable ? Message::kUnreadable : Message::kFailure, "cannot be loaded: " + why);
+  }
   const auto& plugin = *static_cast<const tidepool_plugin*>(entry);
   if (plugin.version != TIDEPOOL_PLUGIN_VERSION) check("was built for another version of tidepool/plugin.h");
   return plugin;
@@ -130,6 +152,7 @@ int main(int argc, char** argv) {
   }
   try {
     host::confine(std::stoull(argv[2]), std::stoi(argv[3]));
+    host::read_through(argv[1]);
     host::serve(host::load(argv[1]));
   } catch (const std::bad_alloc&) {
     host::check("ran out of memory");

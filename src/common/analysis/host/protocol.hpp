@@ -1,6 +1,7 @@
 // What a helper and its plug-in host say to each other, over a socket. Each message is a Frame and its bytes.
-// The helper sends kCreate, any number of kMap or kMerge, and then kSave or kReport. The host answers once:
-// kOutput at the end, or kFailure at any time.
+// The host begins with an empty kOutput, once it has read the plug-in's file. The helper then sends kCreate,
+// any number of kMap or kMerge, and kSave or kReport, which the host answers with kOutput. It may end with
+// kFailure or kUnreadable at any time.
 #pragma once
 
 #include <cstdint>
@@ -12,13 +13,14 @@ constexpr const char* kProgram = "tidepool-plugin-host";
 constexpr int kSocket = 3;
 
 enum class Message : uint32_t {
-  kCreate,   // A tidepool_plugin_field.
-  kMap,      // Three starts and three extents, of 64 bits each, then the values.
-  kMerge,    // What a save wrote.
-  kSave,     // Empty.
-  kReport,   // Empty.
-  kOutput,   // What the plug-in wrote.
-  kFailure,  // The cause, as text.
+  kCreate,      // A tidepool_plugin_field.
+  kMap,         // Three starts and three extents, of 64 bits each, then the values.
+  kMerge,       // What a save wrote.
+  kSave,        // Empty.
+  kReport,      // Empty.
+  kOutput,      // What the plug-in wrote.
+  kFailure,     // The cause, as text.
+  kUnreadable,  // Likewise, if this machine is at fault and another may do better.
 };
 
 struct Frame {

@@ -19,6 +19,7 @@ class HostProcess {
   // Kills the host and any process that it started.
   ~HostProcess();
 
+  // Waits until the host has read the file, which has a time limit of its own. kUnavailable if it cannot.
   // The host dies with the thread that calls this. After any error, the object can only be destroyed.
   Result<> start(const std::string& plugin_file);
   Result<> send(host::Message message, ByteSpan first = {}, ByteSpan second = {});

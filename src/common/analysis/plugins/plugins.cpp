@@ -3,7 +3,6 @@
 #include <tidepool/plugin.h>
 
 #include <filesystem>
-#include <fstream>
 
 #include "common/analysis/kernels.hpp"
 #include "common/analysis/plugins/host_process.hpp"
@@ -19,10 +18,6 @@ ByteSpan object_bytes(const T& object) {
   return std::as_bytes(std::span(&object, 1));
 }
 
-std::filesystem::path path_of(const PluginJob& job) {
-  return std::filesystem::path(job.options.plugin_dir) / (job.name + ".so");
-}
-
 Result<std::string> plugin_file(const PluginJob& job) {
   const bool plain = std::ranges::all_of(job.name, [](unsigned char letter) {
     return letter < 128 && (std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.');
@@ -31,24 +26,7 @@ Result<std::string> plugin_file(const PluginJob& job) {
   if (job.options.plugin_dir.empty()) {
     return fail(Code::kNotFound, "is not installed: the pool has no plug-in folder");
   }
-  const std::filesystem::path file = path_of(job);
-  if (std::error_code error; !std::filesystem::exists(file, error) && !error) {
-    const bool may_be_unmounted = std::filesystem::is_empty(job.options.plugin_dir, error) || error;
-    return fail(may_be_unmounted ? Code::kUnavailable : Code::kNotFound,
-                "is not installed: the plug-in folder has no {}.so", job.name);
-  }
-  return file.string();
-}
-
-// A plug-in is not at fault if this machine cannot read it. Another helper may do better.
-Error excuse_if_unreadable(const PluginJob& job, Error error) {
-  if (error.code != Code::kInvalid || !plugin_file(job).has_value()) return error;
-  std::ifstream file(path_of(job), std::ios::binary);
-  file.ignore(std::numeric_limits<std::streamsize>::max());
-  const bool load_met_an_error = error.message.starts_with("cannot be loaded") &&
-                                 error.message.ends_with(std::generic_category().message(EIO));
-  if (!file || load_met_an_error) error.code = Code::kUnavailable;
-  return error;
+  return (std::filesystem::path(job.options.plugin_dir) / (job.name + ".so")).string();
 }
 
 tidepool_plugin_field describe_field(const FieldSpec& spec, const Stats& stats) {
@@ -99,18 +77,16 @@ class PluginMapper final : public Mapper {
       : job_(job), process_(job.options), started_(start_plugin(process_, job)) {}
 
   Result<> add(const Cells& cells) override {
-    return started_
-        .and_then([&] {
-          return process_.send(host::Message::kMap, object_bytes(cells.box).first(offsetof(Box, stack)),
-                               cells.bytes);
-        })
-        .map_error(std::bind_front(excuse_if_unreadable, std::cref(job_)));
+    return started_.and_then([&] {
+      return process_.send(host::Message::kMap, object_bytes(cells.box).first(offsetof(Box, stack)),
+                           cells.bytes);
+    });
   }
 
   Result<std::string> finish() override {
-    return started_.and_then([&] { return process_.send(host::Message::kSave); })
-        .and_then([&] { return process_.receive(TIDEPOOL_PLUGIN_MAX_SAVE_BYTES); })
-        .map_error(std::bind_front(excuse_if_unreadable, std::cref(job_)));
+    return started_.and_then([&] { return process_.send(host::Message::kSave); }).and_then([&] {
+      return process_.receive(TIDEPOOL_PLUGIN_MAX_SAVE_BYTES);
+    });
   }
 
  private:
@@ -143,7 +119,6 @@ class PluginReducer final : public Reducer {
     }
     return sent.and_then([&] { return process.send(host::Message::kReport); })
         .and_then([&] { return process.receive(TIDEPOOL_PLUGIN_MAX_REPORT_BYTES); })
-        .map_error(std::bind_front(excuse_if_unreadable, std::cref(job_)))
         .and_then(parse_report);
   }
 
