@@ -9,3 +9,6 @@
 **Test.** `EachRecordOfAParcelIsRepairedAgain` and `ARecordThatIsDamagedOnOneDiskGetsAnotherCopy` in `tests/publish/repair_test.cpp`.
 
 **Cost.** None. Damage is still found only when a record is read.
+
+**The first trial has lost its trigger.** Its blocks of 100 KiB now get parity, so a single copy no longer means that one is unprotected. It was repeated with the same bytes in 1,600 blocks of 24 KiB, which get copies.
+No block was alone after either loss, and the step was right after the third.

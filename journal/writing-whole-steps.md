@@ -44,3 +44,14 @@ What is left is spread thinly. The largest item is parsing each array's histogra
 
 The library was first checked only with declared runs, since nothing could publish a whole step yet. Two faults got through. A part gave back one page of its room, so `close` waited for ever.
 And a seat never heard the answers to submitted steps, so after a conflict it went on at the wrong index. Each has a test now.
+
+## A connection that another has overtaken
+
+A connection counts its writer's steps from `open` on. If another one ends steps of that writer meanwhile, its next new step has a place that is taken, and fails once with a conflict. Nothing is lost or mixed.
+
+| Remedy | Why it was not built |
+|---|---|
+| Ask the ledger at each `step` | Every step of every writer would wait for the pool before it takes an array, also in an outage, for the sake of two live programs on one seat |
+| Move the step after the conflict | Its place is in each part's record, and saved parts are freed at once. The writer would have to keep the whole step |
+
+`test_a_connection_that_another_has_overtaken_may_end_a_new_step` is expected to fail.

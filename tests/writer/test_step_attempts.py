@@ -161,6 +161,15 @@ def test_a_connection_that_opened_its_seat_earlier_may_send_steps_again(shared_p
         assert_array_equal(published(shared_pool, name, number)["u"][...], sent)
 
 
+@pytest.mark.xfail(strict=True, raises=tidepool.Conflict, reason="a step's place is counted, not asked for")
+def test_a_connection_that_another_has_overtaken_may_end_a_new_step(shared_pool, connection):
+    early = connection.open("overtaken", writer=0, writers=1)
+    with tidepool.connect(shared_pool.file) as other:
+        write(other.open("overtaken", writer=0, writers=1), 10, ONES)
+    write(early, 20, 2 * ONES)
+    assert_array_equal(published(shared_pool, "overtaken", 20)["u"][...], 2 * ONES)
+
+
 def test_the_steps_behind_a_conflict_fail_with_it(shared_pool, connection):
     loser = connection.open("rivals", writer=0, writers=1)
     with tidepool.connect(shared_pool.file) as other:
