@@ -19,10 +19,6 @@ class Shown(Exception):
     """The issue, and not a broken set-up."""
 
 
-def known(reason, every_time=True):
-    return pytest.mark.xfail(strict=every_time, raises=Shown, reason=reason)
-
-
 def hold_to(limit, seconds):
     if seconds > limit:
         raise Shown(f"{seconds:.1f} s, against {limit:.1f} s")
@@ -68,10 +64,12 @@ def test_a_long_backlog_is_published_at_half_the_pace_of_a_short_one(make_drill)
             client.close(timeout=0.1)
 
 
-@known("the one helper that is left outside the large domain takes a copy of every block", every_time=False)
+@pytest.mark.xfail(strict=True, raises=Shown,
+                   reason="the one helper that is left outside the large domain takes a copy of every block")
 def test_a_paused_helper_of_a_small_domain_adds_little_to_a_burst(make_drill):
+    """etcd is paused too, since the end of the helper's lease would cut the wait short at random."""
     site = make_drill(8, helpers_per_domain=8).site
-    rows = noise((200, 1 << 18))
+    rows = noise((300, 1 << 18))
 
     def add_domain(host):
         helper = site.members[f"h{host}"] = Helper(site.dir, site.network, host, ["--domain", f"small{host}"])
@@ -83,9 +81,9 @@ def test_a_paused_helper_of_a_small_domain_adds_little_to_a_burst(make_drill):
         for helper in site.running():
             helper.shim.set(Call.WRITE | Call.SYNC, helper.dir / "records", delay_s=0.04)
         with tidepool.connect(site.file) as client:
-            sim = client.open(name, fields={"u": tidepool.Field(rows.shape, "float32", 200, lossless=True)})
+            sim = client.open(name, fields={"u": tidepool.Field(rows.shape, "float32", 300, lossless=True)})
             save(sim, 0, "u", 0, (0, 0), rows[:1])
-            with fault:
+            with site.etcd[0].paused(), fault:
                 began = time.monotonic()
                 for row in range(1, len(rows)):
                     sim.put(0, "u", row, (row, 0), rows[row:row + 1])
