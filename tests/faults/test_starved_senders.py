@@ -8,6 +8,7 @@ import sys
 import pytest
 
 pytestmark = pytest.mark.alone
+PROCESSES = 6
 THREADS = 50
 
 # Each thread is a rank with a connection of its own. It prints every attempt's outcome and seconds.
@@ -36,22 +37,47 @@ print(json.dumps(attempts), flush=True)
 sys.stdin.readline()
 """
 
+# An idle thread weighs 3, and each of the four that spin beside it for 3 s weighs 1,024.
+STARVED_RANK = """
+import os, subprocess, sys, time, numpy, tidepool
+values = numpy.random.default_rng(0).random(1 << 25, "float32")
+with tidepool.connect(sys.argv[1]) as pool:
+    sim = pool.open("jet", fields={"u": tidepool.Field(values.shape, "float32", 1, abs_error=0.01)})
+    spinners = [subprocess.Popen(["timeout", "3", "sh", "-c", "echo; while :; do :; done"],
+                                 stdout=subprocess.PIPE) for _ in range(4)]
+    for spinner in spinners:
+        spinner.stdout.readline()
+    for thread in reversed(os.listdir("/proc/self/task")):
+        os.sched_setscheduler(int(thread), os.SCHED_IDLE, os.sched_param(0))
+    began = time.monotonic()
+    outcome = sim.send(0, "u", 0, (0,), values)
+    print(time.monotonic() - began)
+    while outcome != tidepool.Outcome.SAVED:
+        outcome = sim.send(0, "u", 0, (0,), values)
+"""
+
 
 class Late(Exception):
     """An answer took over 2 s."""
 
 
-@pytest.mark.parametrize("processes", [
-    6,
-    pytest.param(24, marks=pytest.mark.xfail(strict=False, raises=Late, reason="a rank waits for the core")),
-])
-def test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds(make_drill, processes):
-    site = make_drill(4).site
-    command = [*site.network.on(0), "taskset", "-c", str(max(os.sched_getaffinity(0))), "timeout", "180",
-               sys.executable, "-c", RANKS, site.file]
-    ranks = [subprocess.Popen([*command, *map(str, (number * THREADS, THREADS, processes * THREADS))],
+def on_one_core(site, program):
+    return [*site.network.on(0), "taskset", "-c", str(max(os.sched_getaffinity(0))), "timeout", "180",
+            sys.executable, "-c", program, site.file]
+
+
+@pytest.mark.xfail(strict=True, raises=Late, reason="the rank waits for the core")
+def test_a_rank_with_a_thousandth_of_a_core_is_answered_within_two_seconds(make_drill):
+    seconds = float(subprocess.check_output(on_one_core(make_drill(3).site, STARVED_RANK)))
+    if seconds > 2:
+        raise Late(f"{seconds:.2f} s")
+
+
+def test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds(make_drill):
+    command = on_one_core(make_drill(4).site, RANKS)
+    ranks = [subprocess.Popen([*command, *map(str, (number * THREADS, THREADS, PROCESSES * THREADS))],
                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-             for number in range(processes)]
+             for number in range(PROCESSES)]
     try:
         for rank in ranks:
             rank.stdout.readline()
@@ -62,7 +88,5 @@ def test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds(make_dri
         for rank in ranks:
             rank.terminate()
             rank.communicate()
-    slowest = max(seconds for _, seconds in attempts)
-    if slowest > 2:
-        raise Late(f"{slowest:.2f} s")
+    assert max(seconds for _, seconds in attempts) <= 2
     assert {outcome for outcome, _ in attempts} <= {"SAVED", "BUSY"}

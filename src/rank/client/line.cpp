@@ -68,18 +68,26 @@ Duration Line::patience_left() const {
   return limit - std::min(shared_rpc_->silence(shared_link_), loop_.now() - waits_since_);
 }
 
+// An uplink for each rank would leave a starved machine even less. So while the uplink waits for a core, its
+// silence counts in the CPU time that it has had since `first` look.
+bool Line::is_only_starved(std::optional<RunnableProcess>& first) const {
+  const std::optional<RunnableProcess> now = shared_->if_runnable(first ? first->id : 0);
+  if (!first) first = now;
+  return now && now->cpu_time - first->cpu_time < kBeat;
+}
+
 // It looks twice, so a rank that was itself held up does not blame the uplink.
 Task<> Line::watch() {
-  int excuses = 0;
+  std::optional<RunnableProcess> first_look;  // In this silence.
   for (Duration left = kMostLate - kLongestHold; left > 0ms;) {
     co_await sleep(loop_, left);
     if (patience_left() <= kLongestHold) co_await sleep(loop_, kLongestHold);
-    // Where it only lacks CPU, an uplink for each rank would leave even less. But it may never get enough.
     if (patience_left() > 0ms) {
-      excuses = 0;
-    } else if (++excuses <= kAnswerBy / kMostLate && shared_->is_runnable()) {
+      first_look.reset();
+    } else if (is_only_starved(first_look)) {
       waits_since_ = loop_.now();
     } else {
+      first_look.reset();
       has_answered_ = false;
       shared_rpc_->close(shared_link_);
     }

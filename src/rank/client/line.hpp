@@ -73,6 +73,7 @@ class Line {
   void listen_to(Rpc& rpc);
   std::shared_ptr<void> watched_call();
   [[nodiscard]] Duration patience_left() const;
+  [[nodiscard]] bool is_only_starved(std::optional<RunnableProcess>& first) const;
   Task<> watch();
 
   Loop& loop_;

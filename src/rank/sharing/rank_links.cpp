@@ -26,19 +26,25 @@ void start_unless_running(const Address& address, const std::vector<std::string>
   workers.run(Lane::kControl, start, [] {});
 }
 
-// `known` is the process that last listened there.
-bool is_runnable(const Address& address, pid_t& known) {
-  const auto wants_a_core = [&] {
-    std::string stat;
-    std::getline(std::ifstream(fmt::format("/proc/{}/stat", known)), stat);
-    return known != ::getpid() && stat.find(") R ") != std::string::npos;
-  };
-  if (wants_a_core()) return true;
+// 0 if there is none that this process can see.
+pid_t listener_at(const Address& address) {
   const int probe = net::connect_local(address);
-  if (probe < 0) return false;
-  known = net::peer_process(probe).value_or(0);
+  if (probe < 0) return 0;
+  const pid_t listener = net::peer_process(probe).value_or(0);
   ::close(probe);
-  return wants_a_core();
+  return listener;
+}
+
+std::optional<RunnableProcess> if_runnable(const Address& address, pid_t known) {
+  const pid_t id = known != 0 ? known : listener_at(address);
+  std::string stat;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", id)), stat);
+  clockid_t clock = 0;
+  timespec used{};
+  if (stat.find(") R ") == std::string::npos || ::clock_getcpuclockid(id, &clock) != 0 ||
+      ::clock_gettime(clock, &used) != 0)
+    return std::nullopt;
+  return RunnableProcess{id, used.tv_sec * 1s + used.tv_nsec * 1ns};
 }
 
 }  // namespace
@@ -71,7 +77,7 @@ RankLinks::RankLinks(EventLoop& loop, Workers& workers, const std::filesystem::p
   command.push_back(path);
   shared_ = {to_uplink_.get(), address,
              [address, command, &workers] { start_unless_running(address, command, workers); },
-             [address, known = pid_t{0}]() mutable { return is_runnable(address, known); }};
+             std::bind_front(if_runnable, address)};
 }
 
 }  // namespace tp
