@@ -86,6 +86,19 @@ TEST_F(Hedging, ASilentDomainCostsOneHedge) {
   }
 }
 
+TEST_F(Hedging, ADeadHelperDoesNotKeepOneThatHasHealedFromBeingTried) {
+  start_helpers({"dead", "healed"});
+  routes.note_begun("healed", 0);
+  routes.note_ended("healed", 0, kMostLate);
+  routes.note_failed("healed", loop.now());
+  const Piece piece{.run = {{"jet", "0"}, 8}, .keys = {{}}, .since = loop.now(), .copies = 1};
+  const Placer::Ticket ticket = placer.place(piece, [](const PieceReceipts& /*receipts*/) {});
+  ASSERT_EQ(offers.back().to, "dead");
+  offers.back().caller.refuse({Code::kUnavailable, "Connection refused"});
+  loop.run_for(kQueueSlack);
+  EXPECT_EQ(offers.back().to, "healed");
+}
+
 TEST_F(Hedging, ACopyWhosePartsAreLostWithTheirLinkStartsAgainAtOnce) {
   start_helpers({"a", "b", "c"});
   const Piece piece{.run = {{"jet", "0"}, 8},

@@ -171,7 +171,7 @@ std::optional<ViewEntry> Placer::choose(Job& job) {
     std::optional<ViewEntry> elsewhere = routes_.for_copy(piece.run, width, avoided, now, true);
     if (elsewhere && !routes_.is_resting(elsewhere->address, now)) return elsewhere;
   }
-  return routes_.for_copy(piece.run, width, job.taken(), now, keeps_apart(piece));
+  return routes_.for_copy(piece.run, width, job.taken(), now, keeps_apart(piece), job.tried);
 }
 
 void Placer::start_copy(Job& job) {

@@ -104,6 +104,7 @@ class Placer {
     std::vector<uint64_t> disks;
     std::vector<ViewEntry> silent;  // The last helpers that were late without a word, one for each failure.
     std::set<Address> unreached;    // Packets to them were lost.
+    std::set<Address> tried;        // In vain, from its first outright failure on.
     size_t copies = 0;              // That it needs.
     size_t in_flight = 0;
     bool counted = false;

@@ -135,6 +135,7 @@ void Placer::give_up(Copies::iterator copy, const Error& why) {
   Job& job = copy->second.job;
   const bool is_news = !routes_.is_resting(copy->second.to, loop_.now());
   routes_.note_failed(copy->second.to, loop_.now());
+  job.tried.insert(copy->second.to);
   std::string reason = blame(copy->second.to, why);
   const Duration took = copy->second.flight.age(loop_.now());
   end_copy(copy, false);

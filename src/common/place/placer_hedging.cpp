@@ -100,6 +100,7 @@ void Placer::hedge(Copies::iterator found, Instant now) {
   if (job.hedges++ == 0 && job.on_headway) job.on_headway();
   if (!copy.flight.is_granted()) ++job.silences;
   routes_.note_failed(copy.to, now);
+  if (!job.tried.empty()) job.tried.insert(copy.to);
   job.trouble = fmt::format("{}: it is late", copy.to);
   // Bytes that have arrived take no room, nor can those that went with the offer be taken back. And the hedge
   // may well do worse. Where two copies must keep to different domains, it has to be known who is in the

@@ -65,7 +65,8 @@ const Routes::Known& Routes::known(const Address& helper) const {
 }
 
 std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
-                                          const std::vector<ViewEntry>& taken, Instant now, bool apart) {
+                                          const std::vector<ViewEntry>& taken, Instant now, bool apart,
+                                          const std::set<Address>& tried) {
   enum Tier : uint8_t { kOtherDomain, kSameDomain, kResting };
   struct Best {
     const ViewEntry* helper = nullptr;
@@ -89,7 +90,8 @@ std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
     if (tier.free == width) continue;
     ++tier.seen;
     if (!rests && state.busy_until <= now) ++tier.free;
-    const std::tuple load{rests ? Instant() : std::max(state.busy_until, now), state.bytes, state.time_given};
+    const Instant turn = tried.contains(helper.address) ? Instant::max() : Instant();
+    const std::tuple load{rests ? turn : std::max(state.busy_until, now), state.bytes, state.time_given};
     if (tier.helper == nullptr || load < tier.load)
       std::tie(tier.helper, tier.load) = std::pair(&helper, load);
     if (best[kOtherDomain].free == width) break;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/protocol/failures.hpp"
 #include "common/protocol/send.hpp"
@@ -43,9 +44,10 @@ class Routes {
   // The least loaded of the first `width` that are free, in a domain that `taken` lacks. Unless they must be
   // `apart`, it turns to their domains when no other will serve.
   // Each gets an equal share of this sender's time, so one that takes twice as long gets half the copies.
+  // A dead one takes no time at all, so among those that rest, the `tried` ones come last.
   [[nodiscard]] std::optional<ViewEntry> for_copy(const RunShape& run, size_t width,
                                                   const std::vector<ViewEntry>& taken, Instant now,
-                                                  bool apart = false);
+                                                  bool apart = false, const std::set<Address>& tried = {});
   // Passes over `skip` of those that are well and not among `asked`, in another domain than theirs if it can.
   // Empty if all are among them.
   [[nodiscard]] Address for_call(const RunShape& run, size_t skip, const std::vector<Address>& asked,

@@ -1,0 +1,64 @@
+// What a paused helper adds to a block that takes long to send.
+#include <gtest/gtest-spi.h>
+
+#include "place/scripted_pool.hpp"
+
+namespace tp {
+namespace {
+
+class SlowBlock : public test::ScriptedPool {
+ protected:
+  static constexpr uint64_t kBytesInAMs = 8 << 10;  // On each helper's link.
+
+  SlowBlock() { start_domains(3); }
+
+  // The first helper stops when it has nine tenths of the block.
+  Duration added_by_a_pause(Duration on_a_link) {
+    const Duration calm = time_to_place(on_a_link, Duration::max());
+    return time_to_place(on_a_link, on_a_link * 9 / 10) - calm;
+  }
+
+ private:
+  Duration time_to_place(Duration on_a_link, Duration first_pauses_after) {
+    const uint64_t size = to_ms(on_a_link) * kBytesInAMs;
+    const Instant began = loop.now();
+    offers.clear();
+    const Piece piece{.run = {{"jet", "0"}, 8},
+                      .keys = {{}},
+                      .records = {size},
+                      .bytes = {Buffer(std::string(size, 'x'))},
+                      .since = began};
+    bool is_placed = false;
+    const Placer::Ticket ticket =
+        placer.place(piece, [&](const PieceReceipts& /*receipts*/) { is_placed = true; });
+    std::map<size_t, uint64_t> arrived;  // By offer.
+    for (; !is_placed && loop.now() < began + kLongestRest; loop.run_for(1ms)) {
+      for (size_t i = loop.now() - began < first_pauses_after ? 0 : 1; i < offers.size(); ++i) {
+        if (arrived[i] < size) offers[i].caller.report_progress(arrived[i]);
+        if (arrived[i] == size) sync(offers[i]);
+        arrived[i] += kBytesInAMs;
+      }
+    }
+    EXPECT_TRUE(is_placed);
+    return loop.now() - began;
+  }
+
+  static void sync(const Offer& offer) {
+    const auto domain = static_cast<uint32_t>(std::stoi(offer.to));
+    offer.caller.reply(PieceAnswer{2, 0, {PerBlock<Receipts>::of(Receipts{{.disk = domain}})}, domain});
+  }
+};
+
+TEST_F(SlowBlock, APauseAddsUnderTwoSecondsIfTheLinkNeedsOne) {
+  EXPECT_LT(to_ms(added_by_a_pause(1s)), 2000);
+}
+
+// A known issue, so this fails once it is mended: journal/bugs/large-block-held-by-one-helper.md.
+TEST_F(SlowBlock, ExpectedFailureAPauseAddsUnderTwoSecondsIfTheLinkNeedsThree) {
+  const int64_t added_ms = to_ms(added_by_a_pause(3s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(added_ms, 2000), "added_ms");
+  EXPECT_LE(added_ms, to_ms(3s + kMostLate));
+}
+
+}  // namespace
+}  // namespace tp
