@@ -13,6 +13,10 @@ constexpr size_t kMaxChunkCells = kMaxChunkBytes / sizeof(float);
 // cells, so narrow ones get no more to a chunk than float32 does.
 constexpr size_t counted_size(Dtype dtype) { return std::max(size_of(dtype), sizeof(float)); }
 
+// On real fields kSmall has 1.7 times kFast's ratio at half its speed, and kBest 2.4 times at a twentieth,
+// for readers too. Both are off because a record that waits for its link shrinks nearly as far as kBest
+// anyway. Choose one where room in the store counts for more than CPU: journal/codec.md,
+// journal/interpolation-coding.md.
 enum class CodecMode : uint8_t { kFast = 0, kSmall = 1, kBest = 2 };
 inline constexpr std::array kCodecModeNames{"fast", "small", "best"};
 

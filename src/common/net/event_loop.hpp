@@ -17,6 +17,8 @@ namespace tp {
 class EventLoop : public Loop {
  public:
   // Up to `haulers` other threads copy the payloads of large frames. Those must then own their memory.
+  // That moves raw blocks about a fifth faster. It is off because it costs a third more CPU, and a rank lends
+  // its memory. Turn it on for a loop that carries a whole machine's bytes: journal/raw-path.md.
   static std::unique_ptr<EventLoop> create(size_t haulers = 0);
 
   // Until stop(). It may be run again afterwards.

@@ -11,6 +11,9 @@ namespace tp {
 
 // Who compresses a block. Under kAuto the rank does, since that costs it no more than sending raw values, and
 // it shrinks a record further while that waits for the link.
+// kRank never shrinks: readers decode many times faster, but a burst that links limit takes up to twice as
+// long. Choose it where links are ample (journal/lattice-coding.md). kHelper spares the rank the codec, but
+// sends several times the bytes. Choose it only for slow cores behind fast links (journal/raw-path.md).
 enum class Encode : uint8_t { kHelper = 0, kRank = 1, kAuto = 2 };
 
 struct SessionConfig {

@@ -7,6 +7,8 @@
 
 namespace tp {
 
+// kPrivate needs no further process. It is off because such a rank has no stripes and no batches, so a burst
+// takes nearly twice as long. Choose it where a job may not start processes (journal/send-path.md).
 enum class UplinkChoice : uint8_t { kShared = 0, kPrivate = 1 };
 
 struct Sharing {
