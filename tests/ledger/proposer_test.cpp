@@ -73,5 +73,17 @@ TEST_F(SharedBallots, NeverCarryAVoteThatOnlyTheSecondHelperFinds) {
   EXPECT_GT(second.binding.ballot, first.ballot);
 }
 
+// The simulation hardly ever has two proposers find different votes in one round.
+TEST_F(SharedBallots, GiveWayToOnesThatNoOtherAttemptCanHave) {
+  for (BareMember& member : members)
+    member.acceptor.load({.votes = {{.ballot = {0, Incarnation{1}, 1}, .digest = theirs}}});
+  std::set<Ballot> in_one_round;
+  for (const size_t helper : {0, 0, 1}) {
+    Ballot ballot = prepare_at(helper, ours).binding.ballot;
+    ballot.round = 1;
+    EXPECT_TRUE(in_one_round.insert(ballot).second);
+  }
+}
+
 }  // namespace
 }  // namespace tp
