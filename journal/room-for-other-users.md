@@ -12,6 +12,31 @@ Equal shares would leave a lone user a fraction. A fixed reserve goes whole to t
 - Repair after a lost helper adds a third or more to the others in a small pool, which covers their last tenth. Users who have little therefore keep it, together, out of the room for repairs.
 - The pool's own key is not bound, so a pool without tokens behaves as before. The 24 tests of `test_space.py` and `test_ballast.py` also passed when run once with a token in its place.
 
+### A job that never ended
+
+A `keep_last` job beside a user at the last room was once seen not to end in 60 s. With a first user who sends as fast as she can, the second stalled in every run. There were three causes, each hidden by the one before.
+
+1. **The first user took the last tenth.** What she had to leave was a quarter of her bytes so far, as each helper had last heard. She filled 48 MiB in 0.4 s, and one helper went on packing with an old figure: 0.1 MB stayed free in three runs of three.
+   Having helpers also report by what they store brought that to 5.4 MB. The next fix made it needless, and it was dropped.
+2. **The second user's waiting blocks counted against him.** His figure included what helpers held, so with 2.6 MB stored he could not write 0.5 MB into 2.2 MB of room. His steps did not publish, so none expired.
+   Both come from using bytes so far. A user's own bytes plus the free ones do not change as they write or delete, and leaving a quarter of one's own is leaving a fifth of that sum. So that is now the figure, and an old one is only ever too high.
+3. **Later steps took his part.** One run in five still stuck, and in another a pack three steps ahead lay in the store. Ballast makes room for a next step on the disk, but not within its owner's part.
+   Now only a next step is written into the last tenth. That also stops the first user's retries from growing ballast there.
+
+The test then passed nine times of nine. The cost is that a run in the last tenth may publish only a few steps a second, since a pack that is put off rests for 0.5 s.
+
+### A disk that is smaller than the limit
+
+Taking a helper's bytes plus the disk's free ones as its limit was the obvious fix. It failed the test, in which three helpers share a disk: the last tenth of a third was less than one small step, while the room for repairs lay unused.
+So on the disk each user is judged by their own bytes alone, and leaves a quarter of those and their share for repairs. Three users then get 70%, 21% and 6% in a large pool.
+
+If the store is on that disk too, a user's staged bytes stay near zero, and the helpers' reserve of 256 MiB or an eighth is met before the store's tenth, unless that is larger. That is open (`test_room_is_kept_on_a_small_disk_that_the_store_shares`).
+
+### A bucket
+
+S3 has no request for a bucket's size or quota. The first fact is a refused write, and by then the room holds one user's acknowledged results, which the pool may not delete. Ceph and MinIO tell quotas through administrative interfaces, which need other rights.
+The only way left is to hold the room with ballast: a further ninth of all that is written and stored, on every bucket, though most have no limit. A quota costs nothing, so this stays a limit (`test_room_is_kept_in_a_bucket`).
+
 ## Time
 
 Equal shares of bytes for users would lose what [whole steps first](whom-to-serve-first.md) gained. Weighting a run by its user's number of runs depends on the order of arrival, so helpers would disagree.
@@ -40,3 +65,19 @@ With real processes (`./run bench users`, five helpers on one core and the ranks
 | 16 jobs on that link | 1.45 s | 1.39 s |
 
 The last row misses the target of 0.5 s. Each job has an uplink, and each uplink gets an equal share of a full link. Helpers cannot mend that, since in a large pool two runs use different ones. A user's uplinks on a machine would have to share one window.
+
+### The roofline of a shared link
+
+The modest user's step is 3.5 MB on the wire. At half of 400 Mbit/s that takes 0.14 s. With a seventeenth it takes 1.2 s, which is what is seen. Counted in blocks, one job beside 16 with as many ranks got 7% to 17% in ten runs, and 68% beside one (`tests/usage/test_shared_link.py`).
+
+A link with one queue is shared by bytes in flight, so I expected that a larger window for the user with fewer jobs would restore the half. A trial gave that user's window a larger floor, by hand. These are the stalls of four steps, on a busy machine:
+
+| Endless jobs | Floor as it is | 16 times | 64 times |
+|---|--:|--:|--:|
+| None | 0.03 to 0.04 s | | |
+| 1 | 0.32 to 0.50 s | 0.33 to 0.47 s | |
+| 16, two runs but for the last column | 0.86 to 1.78 s | 0.71 to 1.04 s | 0.63 to 1.13 s |
+
+So even with perfect knowledge of who else is on the machine, pushing harder misses the target, and it was not built. The rival keeps up to 60 ms queued on the link. Each offer, grant, receipt, commit and vote crosses that queue, the more so here, where helpers are behind the same cap.
+The rival must therefore send less. Credit cannot make it, for the reason above and since it would hedge to other helpers. Uplinks of different accounts could yield to each other, but any local process could then slow every job by claiming a burst.
+The machine's kernel knows each packet's account, and a fair queue keyed on it should give the roofline. This kernel had none, so that is untested.

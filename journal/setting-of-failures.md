@@ -42,6 +42,10 @@ Refusing work below five *active* domains would stop a pool of five at its first
 It is the least of what the helpers, the ledgers and the holders can spare. The first version believed the holders. An independent test paused one, raised the setting, and was told within 2 s that the change was complete,
 since its partners had not missed it yet. Two more losses then destroyed a block. An active helper that does not answer now counts against every block, and the change waits while two are silent.
 
+With every holder of a block away, nobody spoke for it, and `status` said that the pool bore all that it was set to. Counting silent helpers would say 0 for ever of a pool that had lost two, days apart, and repaired everything.
+The holders in a vote are not enough either, since blocks move to heirs and to the store with no new vote. So ledger members look for each block whose first holder has gone: on every helper, and then in the step's packs.
+They do so only when asked for a report, after a change, and once two lives have been lost, so one dead helper in a burst costs nothing. The cost in a large pool with more losses is not measured.
+
 ## Models
 
 `FAILURES=2` and changes of size between epochs gave no counterexample within the bounds of `quick.cases`. The new `forgetting.pml` gave one, because it lacked the rule that an unheard member keeps what it has accepted. The code has that rule.

@@ -29,6 +29,18 @@ TEST(Account, ForgetsWhatIsNeitherStoredNorHeld) {
   EXPECT_EQ(account.used_bytes(), 40U);
 }
 
+TEST(Account, WhatAUserMustLeaveDoesNotDependOnHowFarTheyHaveGot) {
+  Account large;
+  large.space = {.total_bytes = 10'000, .free_bytes = 10'000};
+  EXPECT_EQ(large.answer(1, {}, kThen).leaves_free_bytes, 1000U);
+  Account small;
+  for (const uint64_t stored : {0, 500, 800}) {
+    small.space = {.total_bytes = 10'000, .free_bytes = 1000 - stored};
+    small.note_stored(stored, kThen);
+    EXPECT_EQ(small.answer(1, {3000, 3000}, kThen).leaves_free_bytes, 200U);
+  }
+}
+
 TEST(Allowances, ManyHelpersTogetherStopAtTheQuotaWithoutAMeasurement) {
   constexpr uint64_t kQuota = 10'000'000;
   constexpr uint64_t kPiece = 100;

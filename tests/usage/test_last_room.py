@@ -75,6 +75,26 @@ def test_room_is_kept_on_a_small_staging_disk(disk, make_pool):
         save_a_step(modest)
 
 
+@known("helpers stop at their reserve before a small store on their disk has reached its last tenth")
+def test_room_is_kept_on_a_small_disk_that_the_store_shares(disk, make_pool):
+    pool = make_pool(0)
+    pool.dir.mkdir()
+    (disk / "helpers").mkdir()
+    (pool.dir / "helpers").symlink_to(disk / "helpers")
+    pool.up(3, "--store", disk / "store")
+    try:
+        with leaving_gaps(as_user(pool, "ann")) as ann, leaving_gaps(as_user(pool, "bo")) as bo:
+            large, refused = open_noise(ann), 0
+            tiny = bo.open("tiny", fields={"f": tidepool.Field((1,), "float32", 1, lossless=True)})
+            for step in range(100):  # Each block that is stored frees its two copies.
+                refused = take_all_room(large, refused)
+                while not tiny.send(step, "f", block=0, start=(0,), data=noise((1,))):
+                    if "staging space" in tidepool.last_error():
+                        raise Stopped(tidepool.last_error())
+    finally:
+        pool.kill()
+
+
 @pytest.fixture
 def tight_pool(disk, make_pool):
     return make_pool(4, "--store", disk / "store", "--staging-limit", 32 * MIB)
