@@ -88,6 +88,8 @@ TEST_F(Hedging, ASilentDomainCostsOneHedge) {
 
 TEST_F(Hedging, ADeadHelperDoesNotKeepOneThatHasHealedFromBeingTried) {
   start_helpers({"dead", "healed"});
+  peers.link("healed");  // TCP has yet to notice that the cut is over.
+  loop.run_for(kMemory);
   routes.note_begun("healed", 0);
   routes.note_ended("healed", 0, kMostLate);
   routes.note_failed("healed", loop.now());
@@ -97,6 +99,10 @@ TEST_F(Hedging, ADeadHelperDoesNotKeepOneThatHasHealedFromBeingTried) {
   offers.back().caller.refuse({Code::kUnavailable, "Connection refused"});
   loop.run_for(kQueueSlack);
   EXPECT_EQ(offers.back().to, "healed");
+  const LinkId stale = offers.back().caller.link();
+  loop.run_for(kMostLate);
+  EXPECT_EQ(offers.back().to, "healed");
+  EXPECT_NE(offers.back().caller.link(), stale);
 }
 
 TEST_F(Hedging, ACopyWhosePartsAreLostWithTheirLinkStartsAgainAtOnce) {

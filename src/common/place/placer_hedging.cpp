@@ -96,11 +96,12 @@ void Placer::hedge(Copies::iterator found, Instant now) {
   note_speed(copy);
   // TCP would take long to notice that a cut has healed. But in an overload, connecting again only adds to
   // it.
-  if (rpc_.is_open(copy.control) && rpc_.silence(copy.control) >= kMemory) peers_.reset(copy.control);
+  const bool link_is_stale = rpc_.is_open(copy.control) && rpc_.silence(copy.control) >= kMemory;
+  if (link_is_stale) peers_.reset(copy.control);
   if (job.hedges++ == 0 && job.on_headway) job.on_headway();
   if (!copy.flight.is_granted()) ++job.silences;
   routes_.note_failed(copy.to, now);
-  if (!job.tried.empty()) job.tried.insert(copy.to);
+  if (!job.tried.empty() && !link_is_stale) job.tried.insert(copy.to);
   job.trouble = fmt::format("{}: it is late", copy.to);
   // Bytes that have arrived take no room, nor can those that went with the offer be taken back. And the hedge
   // may well do worse. Where two copies must keep to different domains, it has to be known who is in the
