@@ -18,6 +18,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     FieldSpec field = table.field_of(section);
     invariant(normalize_field(field).has_value(), "a section is of a sound field");
     invariant(section.offset + section.size <= part.header.body_size(), "a section lies in the body");
+    if (Stats stats; has_boxes(section.kind) && table.read_stats(section, stats)) {
+      invariant(serialize(stats) == serialize(deserialize<Stats>(bytes_of(section.value)).value()),
+                "statistics read as the library reads them");
+    }
   }
   invariant(decode_pack_index(join(encode_pack({&part, 1})).span()).has_value(), "a part can be packed");
   return 0;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "common/format/chunks.hpp"
+#include "common/format/packed_stats.hpp"
 #include "common/format/text.hpp"
 
 namespace tp {
@@ -121,10 +122,8 @@ FieldSpec PartTable::field_of(const Section& section) const {
 }
 
 Result<> PartTable::read_stats(const Section& section, Stats& stats) const {
-  Result<Stats> read = deserialize<Stats>(bytes_of(section.value));
-  if (!read || !stats_fit(*read, forms[section.form].dtype, section.cells))
+  if (!unpack_stats(section.value, stats) || !stats_fit(stats, forms[section.form].dtype, section.cells))
     return fail(Code::kCorrupt, "its statistics are impossible");
-  stats = std::move(*read);
   return {};
 }
 
