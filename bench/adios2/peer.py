@@ -33,6 +33,7 @@ class Job:
                      for slab in self.load.slabs(block)]
         self.stream = str(options.folder / "stream")
         self.result = str(options.folder / "result.bp")
+        self.ended: list[float] = []  # When this rank had written each step.
 
     def empty_arrays(self) -> list[Any]:
         return [np.ones(slab.lengths, "float32") for slab in self.mine]
@@ -76,6 +77,7 @@ class Job:
         engine.BeginStep()
         self.transfer(engine.Put, variables, arrays)
         engine.EndStep()
+        self.ended.append(time.time())
         return time.perf_counter() - began
 
     def read_step(self, io: Any, engine: Any, arrays: list[Any]) -> None:
@@ -104,7 +106,8 @@ class Job:
         engine, variables = self.output(to_stream=False)
         WORLD.Barrier()
         began, cpu = time.perf_counter(), time.process_time()
-        for _ in range(self.options.steps):
+        for step in range(self.options.steps):
+            time.sleep(self.options.reader_pause if (step, self.group.rank) == (1, 0) else 0)
             self.read_step(io, stream, arrays)
             self.write_step(engine, variables, arrays)
         stream.Close()
@@ -158,12 +161,14 @@ def main() -> None:
     parser.add_argument("--blocks-each", type=int, default=1)
     parser.add_argument("--steps", type=int, default=24)
     parser.add_argument("--pause", type=float, default=0, help="seconds between a writer's steps")
+    parser.add_argument("--reader-pause", type=float, default=0, help="seconds that one sleeps before step 1")
     parser.add_argument("--transport", default="WAN", help="SST's DataTransport")
     options = parser.parse_args()
     os.sched_setaffinity(0, {options.cores[WORLD.rank]})
     job = Job(options)
     walls, cpus, stalls = zip(*WORLD.allgather(job.simulate() if job.simulates else job.serve()))
     peaks_kib = WORLD.allgather(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss)
+    ended = np.array(WORLD.allgather(job.ended))
     read_step_s = max(WORLD.allgather(job.check() if job.simulates else 0))
     if WORLD.rank == 0:
         raw_gb = 4 * np.prod(job.load.shape) * len(job.load.fields) * options.steps / 1e9
@@ -173,10 +178,12 @@ def main() -> None:
                    "gb_per_cpu_s": raw_gb / sum(cpus[options.writers:] or cpus),
                    "ratio": raw_gb / stored_gb,
                    "stall_s": np.median(np.max(stalls[:options.writers], axis=0)),
+                   "stall_max_s": np.max(stalls[:options.writers]),
                    "read_step_s": read_step_s,
                    "all_cpu_s": sum(cpus) / options.steps}
         if readers_kib := peaks_kib[options.writers:]:
             figures["helper_mb"] = max(readers_kib) * 1024 / 1e6
+            figures["lag_max_s"] = max(ended[options.writers:].max(0) - ended[:options.writers].max(0))
         if options.pool:  # The helpers' CPU time is not among the ranks'.
             del figures["gb_per_cpu_s"], figures["all_cpu_s"]
         elif options.load == "fields":

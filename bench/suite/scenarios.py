@@ -27,8 +27,12 @@ SPREAD: Workload = {**UNEVEN, "spread": 4, "steps": 1}
 CAPPED: Workload = {**UNEVEN, "ranks": 20}
 ANALYSES: Workload = {"features_above": 0.2, "pictures": True}
 WHOLE_STEPS: Workload = {"simulations": 1, "ranks": 512, "steps": 3, "period": 4}
-PEERS: dict[str, dict[str, Any]] = {"bp5": {"in_transit": False}, "sst": {},
-                                    "bp5-raw": {"in_transit": False, "raw": True}}
+PEERS: dict[str, dict[str, Any]] = {
+    "bp5": {"in_transit": False}, "bp5-raw": {"in_transit": False, "raw": True},
+    "sst": {"pause": steps_faults.PERIOD_S},
+    "sst-paused": {"pause": steps_faults.PERIOD_S,
+                   "reader_pause": steps_faults.PERIOD_S + steps_faults.PAUSE_S},
+}
 SLOW_STORE = ["env", f"LD_PRELOAD={BUILD / 'lib' / 'libslow_store.so'}"]
 
 
