@@ -25,7 +25,7 @@ Result<PlacedArray> place_text(const FieldSpec& field, const UserArray& array) {
 
 }  // namespace
 
-Result<StepPiece> StepCatalog::place(UserPut& put) {
+Result<StepPiece> StepCatalog::place(UserPut& put, KnownFields& of_run) {
   if (put.level < 0 || put.level >= kMaxLevels) {
     return fail(Code::kInvalid, "the level of field {} is {}, but must be from 0 to {}",
                 quoted_text(put.field.name), put.level, kMaxLevels - 1);
@@ -36,7 +36,7 @@ Result<StepPiece> StepCatalog::place(UserPut& put) {
                 kMaxFieldsInAStep);
   }
   Attributes attributes = std::exchange(put.field.attributes, {});
-  const Result<const FieldSpec*> field = enter(entry, put);
+  const Result<const FieldSpec*> field = enter(entry, put, of_run);
   if (!field) return fail(field.error());
   if (const Result<> added = add_attributes(name, std::move(attributes)); !added)
     return fail(Code::kInvalid, "field '{}': {}", name, added.error().message);
@@ -52,22 +52,25 @@ Result<StepPiece> StepCatalog::place(UserPut& put) {
   return StepPiece{*field, put.kind, static_cast<uint32_t>(put.level), placed->box, placed->values};
 }
 
-Result<const FieldSpec*> StepCatalog::enter(Entry& entry, UserPut& put) {
-  FieldSpec& field = put.field;
+Result<const FieldSpec*> StepCatalog::enter(Entry& entry, UserPut& put, KnownFields& of_run) {
   if (entry.kind != put.kind) {
-    return fail(Code::kInvalid, "'{}' is {} in this step, so it cannot be {} too", field.name,
+    return fail(Code::kInvalid, "'{}' is {} in this step, so it cannot be {} too", put.field.name,
                 kind_text(entry.kind), kind_text(put.kind));
   }
   const auto known = entry.levels.find(put.level);
-  if (known != entry.levels.end() && known->second == field) return &known->second;
-  if (const Result<> checked = normalize_field(field); !checked) return fail(checked.error());
+  if (known != entry.levels.end() && *known->second == put.field) return known->second.get();
+  Result<FieldRef> checked = of_run.normalized(put.field, put.level);
+  if (!checked) return fail(checked.error());
+  const FieldSpec& field = **checked;
   if (known != entry.levels.end()) {
-    if (serialize(known->second) == serialize(field)) return &known->second;  // A fill value may be NaN.
+    if (serialize(*known->second) == serialize(field))
+      return known->second.get();  // A fill value may be NaN.
     return fail(Code::kInvalid, "the arrays of field '{}' on level {} of a step must agree: {}", field.name,
-                put.level, describe_difference(known->second, field));
+                put.level, describe_difference(*known->second, field));
   }
   if (!entry.levels.empty()) {
-    const auto& [level, other] = *entry.levels.begin();
+    const uint32_t level = entry.levels.begin()->first;
+    const FieldSpec& other = *entry.levels.begin()->second;
     if (other.dtype != field.dtype || other.rank() != field.rank()) {
       return fail(Code::kInvalid, "field '{}' is {} with {} axes on level {}, but {} with {} on level {}",
                   field.name, type_text(other.dtype), other.rank(), level, type_text(field.dtype),
@@ -79,7 +82,7 @@ Result<const FieldSpec*> StepCatalog::enter(Entry& entry, UserPut& put) {
                 "field '{}': level {} may have holes, and integers have no NaN, so it needs a fill value",
                 field.name, put.level);
   }
-  return &entry.levels.emplace(put.level, std::move(field)).first->second;
+  return entry.levels.emplace(put.level, std::move(*checked)).first->second.get();
 }
 
 Result<uint64_t> StepCatalog::add_rows(std::string_view table, std::span<const UserPut> columns) {

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "common/format/part.hpp"
+#include "rank/writer/known_fields.hpp"
 #include "rank/writer/placement.hpp"
 
 namespace tp {
@@ -39,7 +40,7 @@ struct StepPiece {
 class StepCatalog {
  public:
   // Takes the field out of `put`. Placing the same array again changes nothing.
-  Result<StepPiece> place(UserPut& put);
+  Result<StepPiece> place(UserPut& put, KnownFields& of_run);
   // Makes room in a table for the rows of one call, and returns the first.
   Result<uint64_t> add_rows(std::string_view table, std::span<const UserPut> columns);
   // Of a field, or of the run if `owner` is empty. A later value replaces an earlier one.
@@ -49,7 +50,7 @@ class StepCatalog {
  private:
   struct Entry {
     ArrayKind kind = ArrayKind::kBoxes;
-    std::map<uint32_t, FieldSpec> levels;
+    std::map<uint32_t, FieldRef> levels;
     std::optional<Digest> value;  // Of a scalar or a text.
   };
   struct Table {
@@ -57,7 +58,7 @@ class StepCatalog {
     uint64_t rows = 0;
   };
 
-  static Result<const FieldSpec*> enter(Entry& entry, UserPut& put);
+  static Result<const FieldSpec*> enter(Entry& entry, UserPut& put, KnownFields& of_run);
 
   std::unordered_map<std::string, Entry> fields_;
   std::map<std::string, Table, std::less<>> tables_;

@@ -53,9 +53,10 @@ class Writer {
     const Session::RunHandle handle;
     const Launch launch;
     const std::shared_ptr<Attendance> attendance;
-    Backlog backlog{declaration};  // These three are guarded by the Writer's mutex.
+    Backlog backlog{declaration};  // These four are guarded by the Writer's mutex.
     Watch watch;
     std::map<uint32_t, SeatSteps> seats;
+    KnownFields fields;
   };
   // One writer of a run of whole steps.
   struct Seated {

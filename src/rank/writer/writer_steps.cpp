@@ -10,7 +10,8 @@
 namespace tp {
 namespace {
 
-Result<std::vector<StepPiece>> pieces_of(StepAttempt& attempt, const UserCall& call, CallProgress& progress) {
+Result<std::vector<StepPiece>> pieces_of(StepAttempt& attempt, KnownFields& fields, const UserCall& call,
+                                         CallProgress& progress) {
   if (!std::exchange(progress.has_begun, true)) {
     ++attempt.unfinished_calls;
     const Result<uint64_t> row = call.table ? attempt.catalog->add_rows(*call.table, call.arrays) : 0;
@@ -21,7 +22,7 @@ Result<std::vector<StepPiece>> pieces_of(StepAttempt& attempt, const UserCall& c
   uint64_t bytes = 0;
   for (UserPut& put : call.arrays) {
     if (call.table) put.array.start[0] = static_cast<int64_t>(progress.first_row);
-    const Result<StepPiece> array = attempt.catalog->place(put);
+    const Result<StepPiece> array = attempt.catalog->place(put, fields);
     if (!array) return fail(array.error());
     if (array->field->is_static && attempt.index > 0) {
       return fail(Code::kInvalid,
@@ -87,7 +88,7 @@ Result<> Writer::put(Seated seat, uint64_t serial, const UserCall& call, Duratio
   const Result<AttemptRef> attempt = seat.steps->find_open(serial);
   if (!attempt) return fail(attempt.error());
   const std::shared_ptr<StepCatalog> fields = (*attempt)->catalog;  // Another thread may abandon the step.
-  const Result<std::vector<StepPiece>> pieces = pieces_of(**attempt, call, progress);
+  const Result<std::vector<StepPiece>> pieces = pieces_of(**attempt, seat.run->fields, call, progress);
   if (!pieces) return fail(pieces.error());
   for (; progress.pieces < pieces->size(); ++progress.pieces) {
     Result<> taken = take_piece(seat, *attempt, (*pieces)[progress.pieces], deadline, lock);
