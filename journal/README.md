@@ -16,6 +16,7 @@ Plain bugs are not listed. They are in [bugs/](bugs), or among this folder's oth
 
 - [The writing interface](writing.md). **Partly superseded** by [telling-writers](telling-writers.md): the default run.
 - [Writing whole steps](writing-whole-steps.md)
+- [The cost of a small array, and a rank's memory](cost-of-a-small-array.md)
 - [Integers, vectors, static fields and stretched axes](field-kinds.md)
 - [Five axes, booleans, complex values, narrowed doubles and nodal boxes](kinds-of-value.md)
 - [Counting a shared node once](shared-nodes-counted-once.md)

@@ -159,6 +159,7 @@ class Writer {
   void begin_leaving(Run& run, std::optional<StepIndex> last);
   // With the copies under way, unless their claims have lapsed by `when`.
   [[nodiscard]] size_t held_bytes(Instant when = Instant::min()) const;
+  [[nodiscard]] size_t usable_buffer_bytes(const Run& run) const;
   [[nodiscard]] std::string describe_unsaved() const;
   Result<> collect_losses();
 

@@ -215,6 +215,14 @@ Result<> Writer::finish(Seated seat, int64_t last_step, Duration timeout) {
   }
 }
 
+// Parts leave room for what sending them takes besides: idle slabs, the record that is being built, the
+// codec's workspaces, and the memory of sent records that the allocator still holds.
+size_t Writer::usable_buffer_bytes(const Run& run) const {
+  constexpr size_t kMostWorkingBytes = 6 * kPartBytes;
+  const size_t all = options_.buffer_bytes;
+  return run.declaration.writers == 0 ? all : all - std::min(all / 4, kMostWorkingBytes);
+}
+
 void Writer::build_next_part(Lock lock) {
   const Seated seat = parts_.front().first;
   PartJob job = std::move(parts_.front().second);
@@ -248,7 +256,8 @@ void Writer::build_next_part(Lock lock) {
 
   lock.lock();
   seat.steps->built(job, std::move(part));
-  const size_t room = options_.buffer_bytes - std::min(options_.buffer_bytes, held_bytes());
+  const size_t usable = usable_buffer_bytes(*seat.run);
+  const size_t room = usable - std::min(usable, held_bytes());
   advance(*seat.run, std::move(lock));
   // Records now have the place of those slabs. The margin spares a full buffer from freeing each one.
   slabs_.keep_idle(room + kPartBytes);
