@@ -11,7 +11,6 @@ namespace tp {
 enum class Errand : uint8_t {
   kRepair,  // One more copy, in another failure domain if possible. This helper stays their packer.
   kSpread,  // The same, but only in another domain.
-  kRejoin,  // The only copy of a stripe's record. The partners have its siblings, in domains that it avoids.
   kPassOn,  // One more copy than helpers may fail, which look after each other.
 };
 

@@ -79,12 +79,7 @@ Task<> Repair::run_job(RepairJob job, Flow& flow) {
   flow.bytes += bytes;
   ++flow.jobs;
   bool has_moved = false;
-  std::optional<Holders> siblings;
-  if (job.remedy == Remedy::kRebuild && job.stripes.size() == 1 && !job.is_retry)
-    siblings = planner_.siblings_to_rejoin(*job.stripes.front());
-  if (siblings) {
-    has_moved = co_await restore(job.stripes.front(), *siblings);
-  } else if (job.remedy == Remedy::kRebuild) {
+  if (job.remedy == Remedy::kRebuild) {
     has_moved = co_await rebuild(std::move(job));
   } else if (job.remedy == Remedy::kCopyStripe) {
     has_moved = co_await copy_stripe(job.stripes.front());
@@ -96,27 +91,6 @@ Task<> Repair::run_job(RepairJob job, Flow& flow) {
   if (has_moved) flow.window.note_delivered(node_.loop.now(), bytes, node_.loop.now() - began);
   is_outdated_ |= plan_.urgent.empty();
   work_.ring();
-}
-
-Task<bool> Repair::restore(StripeRef stripe, Holders siblings) {
-  stripe->rebuilding.is_under_way = true;
-  Sources sources(node_, holdings_, stripes_, presence_, std::nullopt);
-  const std::vector<size_t> missing = unprotected_members(*stripe, node_);
-  std::vector<Obtained> obtained = co_await sources.obtain(stripe, missing);
-  const HelperEntry* heir = nullptr;
-  if (!obtained.empty()) {
-    std::vector<Record> records{std::move(obtained.front().record)};
-    const std::vector<Holders> placed = co_await copy_(std::move(records), Errand::kRejoin, siblings);
-    if (!placed.front().empty()) heir = node_.directory.helper(placed.front().front());
-  }
-  stripe->rebuilding.end(heir != nullptr, node_.loop.now(), kLongestCopyPause);
-  if (heir == nullptr) co_return false;
-  HeldStripe::Member& member = stripe->members[missing.front()];
-  member.holder = heir->identity.incarnation;
-  member.disk = disk_of(heir->identity.id);
-  stripes_.note(*stripe, member, HeldStripe::Member::State::kWithHolder);
-  node_.count("record_rejoined_its_stripe");
-  co_return true;
 }
 
 Task<bool> Repair::rebuild(RepairJob job) {

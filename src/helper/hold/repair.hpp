@@ -41,7 +41,6 @@ class Repair {
   Task<> run_job(RepairJob job, Flow& flow);
   // These are true if they have moved any bytes.
   Task<bool> rebuild(RepairJob job);
-  Task<bool> restore(StripeRef stripe, Holders siblings);
   Task<bool> copy_records(RepairJob job, std::optional<Loaded> loaded = std::nullopt);
   Task<bool> copy_stripe(StripeRef stripe);
   void note_copies(const RepairJob& job, Errand errand, const Holders& holders,

@@ -149,25 +149,6 @@ Cover RepairPlanner::cover_of(const HeldStripe& stripe) {
   return stripe.is_broken() ? cover_by(stripe.partners, node_, presence_) : Cover();
 }
 
-std::optional<Holders> RepairPlanner::siblings_to_rejoin(const HeldStripe& stripe) {
-  if (node_.directory.failures() > 1 || node_.draining() || !stripe.partners.empty()) return std::nullopt;
-  Holders siblings;
-  std::set<std::string_view> used{node_.self.domain};
-  for (const HeldStripe::Member& member : stripe.members) {
-    if (member.is_missing() && !member.awaited) continue;
-    if (member.is_safe() || member.is_due() || presence_.is_there(member.holder) != true) return std::nullopt;
-    siblings.push_back(member.holder);
-    used.insert(node_.directory.helper(member.holder)->identity.domain);
-  }
-  const auto is_free = [&](const HelperEntry* helper) {
-    return !used.contains(helper->identity.domain) &&
-           presence_.is_there(helper->identity.incarnation) != false;
-  };
-  const bool can =
-      siblings.size() + 1 == stripe.members.size() && std::ranges::any_of(node_.directory.ring(), is_free);
-  return can ? std::optional(siblings) : std::nullopt;
-}
-
 bool RepairPlanner::has_helpers_besides(const Holders& partners) const {
   return node_.directory.ring().size() >
          (node_.draining() ? node_.directory.failures() : 1 + partners.size());

@@ -57,8 +57,6 @@ class RepairPlanner {
   [[nodiscard]] Cover cover_of(const Held& held);
   // By the stripe's own copies, which it needs only once it is stuck.
   [[nodiscard]] Cover cover_of(const HeldStripe& stripe);
-  // The holders of the other records, if a new holder for the missing one would make the stripe whole.
-  [[nodiscard]] std::optional<Holders> siblings_to_rejoin(const HeldStripe& stripe);
   // For one more copy, or for all of a drainer's.
   [[nodiscard]] bool has_helpers_besides(const Holders& partners) const;
 

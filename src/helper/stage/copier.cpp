@@ -65,12 +65,12 @@ Piece Copier::piece_for(Errand errand, const Holders& partners, std::span<const 
     return piece;
   }
   piece.copies = 1;
-  if (errand != Errand::kRejoin) piece.partners = partners;
+  piece.partners = partners;
   for (const Incarnation partner : partners) {
     if (const HelperEntry* helper = node_.directory.helper(partner))
       piece.taken.push_back(view_entry(helper->identity.address, helper->identity.domain));
   }
-  if (errand != Errand::kRepair) {
+  if (errand == Errand::kSpread) {
     const std::vector<ViewEntry> holders = piece.taken;
     std::ranges::copy_if(routes_.view().helpers, std::back_inserter(piece.taken),
                          [&](const ViewEntry& helper) {
