@@ -17,6 +17,6 @@ OpenSSL has locks of its own, which `fork` does not take. A child that was forke
 **Fix.** Each request is driven with `curl_multi_perform` and `curl_multi_poll`, as `curl_easy_perform` does inside. `fork` waits while any thread is in the first (`ForkDelay`), and not while one waits for the server.
 Making and ending a connection, MD5, and the end of a thread that has used OpenSSL delay it too. Warming OpenSSL up once was not chosen, since every later use takes its locks as well.
 
-**Test.** `test_a_child_may_be_forked_during_the_first_requests`.
+**Test.** `test_a_child_may_be_forked_during_the_first_requests`. Its program hung in 2 of 12 runs before, and now in none of 1,500, nor of 300 over TLS.
 
-**Cost.** A fork waits for the computing that is under way, such as a part of a TLS handshake.
+**Cost.** A listing takes the same CPU time, 1.0 to 1.4 ms against 1.1 to 1.6. A fork waits for the computing that is under way, such as a part of a TLS handshake.

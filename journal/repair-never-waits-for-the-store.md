@@ -44,6 +44,22 @@ Large copies were at the disk's limit already, and the other users of the disk d
 
 On the idle machine, with 1.7 GB on each helper and a second disk destroyed 2 s after the first, blocks were still lost in 2 of 5 runs, and in 1 of 3 with cbc8131.
 
+## The same case with parity
+
+Most of those blocks now go into stripes of two. A helper then holds 1.4 GB, but its loss costs more: in one run the others read 2,137 MiB and wrote 2,309. That is 80 records rebuilt, each from two reads and written twice,
+and 119 copied. Nothing was sent twice. The disk is the limit: it was busy for 2.0 s of about 2.1, with 15 requests queued, and moved 2.2 GB/s, where three `dd` took 2.2 s to copy 1,600 MiB on the same busy machine.
+With the second disk destroyed after 2 s, 6 of 7 runs lost blocks.
+
+A rebuilt record need be written only once, if it goes to a domain outside its stripe and the parity stays. That was built (62d6b32d), and run alternately with the tree on that busy disk.
+
+| | Written by the helpers | Runs that lost blocks |
+|---|--:|--:|
+| Rebuilt and copied | 2,230 to 2,430 MiB | 3 of 3 |
+| Given back to its stripe | 1,620 and 1,770 MiB | 1 of 3 |
+
+It passed 300 `--striped` seeds, but was not kept. It moves the limit by about a sixth of the disk's work, and by less for wider stripes, where the reads dominate. The stripe on disk would still name the lost holder, so a restart
+would expose it again, and each later loss would cost its reads again. The tests of repair ask for two copies, and would need an oracle that follows a stripe's holders. With that, and the new holder synced, it would be the next gain.
+
 ## Why no gap can be promised
 
 A pool that bears one loss has, after it, B bytes on one disk each, and must move them before it bears another. B is bounded only by the staging limit, so for any gap there is a backlog that outlasts it.
