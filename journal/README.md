@@ -74,6 +74,7 @@ Plain bugs are not listed. They are in [bugs/](bugs), or among this folder's oth
 - [Checking that blocks tile a field](tiling-check.md)
 - [Publishing a step of a million arrays](publishing-whole-steps.md)
 - [Publishing steps side by side](steps-side-by-side.md)
+- [The wait for a burst's results on real links](due-to-visible.md)
 - [Whole-field analyses](analysis.md)
 - [Quantiles of skewed fields](quantiles-of-skewed-fields.md)
 - [Windows are a function of the store](windows-and-expiry.md)

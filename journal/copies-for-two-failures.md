@@ -14,14 +14,25 @@ Stripes of six with two parities against one are 8/7, or 1.14. In five domains, 
 
 [performance.md](../docs/performance.md#bearing-two-failures) has the method. Stripes in ten domains gave 1.17 to 1.30 times the stall, and three copies 1.47 in each of three runs. Both are near their rooflines, so stripes are used wherever they were with one failure.
 
-Three results are worse than the bytes explain, and their causes were not found:
+Two results are worse than the bytes explain, and their causes were not found:
 
 - In five domains the first burst took 3.2 to 3.7 s and later ones 2.7, against 2.2 with one failure.
 - Two paused helpers of ten added 1.0 to 1.5 s to a burst. One, with one failure borne, added about 0.1.
-- With private uplinks on links a third as fast, three copies need 5.6 s of each period of 6. The bursts then ran into each other, and the worst stall was 24 s against 5.8 (one run).
 
 ISA-L computes row 0, which is the old XOR, at 29 to 40 GB/s, where the loop that it replaces took 12 to 22 (six records of 0.3 or 1.5 MB, three runs each). With one failure, the worst stall was 1.86 to 1.87 s before and 1.85 to 1.90 after, in three alternating runs.
 Both rows take 3 to 5 GB/s, or 10 to 19 when malloc keeps its pages.
+
+## Private uplinks on a full link
+
+With private uplinks on links a third as fast, the worst stall was 24 s against 5.8. Three copies were thought to need 5.6 s of each period of 6. A trace of every copy showed three causes:
+
+1. Private uplinks never shrank their records, so three copies needed 6.75 s. The link was not nearly full, but overloaded.
+2. Each of 96 copies has 128 KiB on the link, which together take it 0.8 s. A sender cannot tell that from slow helpers, and takes copies back until its patience has grown. That adds a fifth to the bytes.
+3. Nothing puts one private uplink's old block before another's new one. Once bursts overlap, an unlucky block of the first ends only with the last.
+
+The first is [mended](shrinking-while-waiting.md#a-record-that-leaves-alone): one sender's worst stall fell from 22.8 and 21.6 s to 5.8, against 3.9 with one failure.
+The other two remain, and the link is still 95% full. So with four senders (`two-copies-full`) bursts still overlap at times: three runs gave 1.65, 2.59 and 1.49 times the stall with one failure.
+`tests/place/slow_block_test.cpp` has the second as an expected failure. A shared uplink has neither, since it sees the whole machine's queue.
 
 ## Options
 

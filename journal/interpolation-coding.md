@@ -3,8 +3,19 @@
 On a smooth field the [lattice](lattice-coding.md) mostly codes the noise of its own rounding. Interpolating from decoded values does not: on a Gaussian bump at 1e-3 the ratios are 74 and 420.
 Its values differ from `fast`'s, so a field must ask for it. The target was 1.5 times SZ3's ratio on the real fields at 1e-3, at twice its speed.
 
-`best` has 41.6, against 27.0 for SZ3 3.4 in earlier trials and 23.3 for the SZ3 in hdf5plugin 6.0.0. It ran at 0.30 to 0.46 GB/s on a busy machine.
-The plugin's SZ3 ran at 0.05 there. SZ3 3.4 ran at 0.22 in the earlier trials, on the generator's block, and was not timed beside `best`, so twice its speed is not shown.
+`best` has 41.6. SZ3 3.4.0 has 24.4 with its default settings, had 27.0 in earlier trials, and has 23.3 as the filter in hdf5plugin 6.0.0. So the ratio is met by any of them.
+
+## Speed
+
+That target is missed. Alternately on one core of a busy machine, `best` compressed at 0.37, 0.35 and 0.47 GB/s, and SZ3 3.4.0, built for that very CPU, at 0.36, 0.45 and 0.36.
+The earlier guess that the target was near came from the plugin's SZ3, at 0.05, and from one timing on another field, at 0.22.
+
+The roofline of this design is the lattice alone, at 0.46 to 0.56 GB/s and a ratio of 40.3. The profile is flat: the trial of `small` 10%, counting tokens 8%, rANS 8%, contexts 6% and the normal equations 6%, with nothing else over 4%.
+
+| Attempt | Outcome |
+|---|---|
+| Four tallies of the tokens instead of two, so that equal neighbours wait less | 0.43, 0.48 and 0.46 GB/s against 0.47, 0.49 and 0.41. Left out |
+| No trial of `small` | Not built. It would gain a tenth, and end the guarantee that `best` is never longer |
 
 ## Neither method wins alone
 

@@ -41,7 +41,21 @@ Handing a record over each time that it has lost a sixth, and not only at the en
 
 - At `peak` the waits are too short. In two pairs of runs on a busy machine, ranks spent 1.41 and 1.47 CPU-s a GB against 0.92 and 0.99 with `encode="rank"`, for the same stored bytes and 5% less throughput.
 - Readers and analyses pay for blocks that happened to wait. The chunks of a large block are now decoded side by side if the first was slow: 64 MiB of `best` took 0.07 s, for 0.7 s of CPU.
-- A rank with its own uplink and one block gains nothing, since a block that is being placed no longer shrinks.
+
+## A record that leaves alone
+
+At first a rank with its own uplink gained nothing, since it never has a backlog. That made [three copies overload a link](copies-for-two-failures.md#private-uplinks-on-a-full-link).
+Now a lone record is asked to shrink if no copy is half sent after 50 ms, and starts again if it is then smaller than what its furthest copy has left. Going by the furthest copy means that one faulty helper cannot cause it.
+Waiting for the shrinking before sending was not built: it needs a guess of the link's rate, which the first burst lacks.
+
+By itself it took 32 private uplinks of the generator from 5.34 to 3.91 s, in one run each. `links-private`, with four real ranks, took 2.65, 2.64 and 3.37 s against cbc8131's 3.87, 3.93 and 4.19.
+It wastes what was on its way, so there the wire carried 2.8 to 3.1 times the stored bytes.
+
+## What is missed
+
+- **The generator's 0.6** is the roofline itself. One sender with 800 ranks kept a link of 300 MB/s full in every tenth of a second, and took 2.38 s where its bytes need 2.34. cbc8131 took 3.83 for 3.80, so the share is 0.62.
+  Only fewer bytes help. Stripes of seven would give 2%, and [95 candidates in the lattice](lattice-coding.md#the-generators-target) 1%. Restarting a stripe's first two records would waste about as much as it saves.
+- **From due to visible** is the stall and then the writing of the same bytes, so its roofline is their share too: 0.66 of the lag for the generator, and 0.5 for real fields. That sender's step was visible after 2.83 s against 4.51.
 
 ## Wrong guesses
 

@@ -35,6 +35,13 @@ Six copies meet the target, but only by slowing the others by 0.1 s, probably si
 
 Connecting at once to all helpers that a copy may choose from took the first burst of `links-fast` from 0.45 and 0.53 s to 0.36 and 0.46 s, and later ones were no quicker. That was within the noise.
 
-## Left
+## On the rig
 
-The rig has the store's traffic on the same links, several uplinks on a machine, and links that use its cores. None of those is in these scenarios, so the rig must say whether the gap is still there.
+The rig has the store's traffic on the same links, and links that use its cores. In one run of each on noisy hosts, the slowest sender over the median was:
+
+| | First burst | A helper is killed | One is paused |
+|---|--:|--:|--:|
+| cbc8131 | 1.75 | 1.31 | 1.62 |
+| Now | 1.14 | 1.15 | 1.54 |
+
+One run cannot tell that from a weak VM that cbc8131 happened to meet. In both versions the first second of the first burst moved a quarter to a third less than the next.

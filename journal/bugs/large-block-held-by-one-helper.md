@@ -28,3 +28,4 @@ The block without a fault is the first of its connection, so the additions read 
 Now only pieces of over 16 MiB count.
 
 **What remains.** A hedge sends and syncs the block once more. Where a link or disk needs over a second for that, the fault adds over 2 s. Only a further copy, sent before any fault, could avoid it.
+`tests/place/slow_block_test.cpp` has that as an expected failure.

@@ -1,4 +1,4 @@
-// What a paused helper adds to a block that takes long to send.
+// Blocks that take long to send.
 #include <gtest/gtest-spi.h>
 
 #include "place/scripted_pool.hpp"
@@ -8,7 +8,7 @@ namespace {
 
 class SlowBlock : public test::ScriptedPool {
  protected:
-  static constexpr uint64_t kBytesInAMs = 8 << 10;  // On each helper's link.
+  uint64_t bytes_in_a_ms = 8 << 10;  // On each helper's link.
 
   SlowBlock() { start_domains(3); }
 
@@ -18,9 +18,8 @@ class SlowBlock : public test::ScriptedPool {
     return time_to_place(on_a_link, on_a_link * 9 / 10) - calm;
   }
 
- private:
   Duration time_to_place(Duration on_a_link, Duration first_pauses_after) {
-    const uint64_t size = to_ms(on_a_link) * kBytesInAMs;
+    const uint64_t size = to_ms(on_a_link) * bytes_in_a_ms;
     const Instant began = loop.now();
     offers.clear();
     const Piece piece{.run = {{"jet", "0"}, 8},
@@ -36,13 +35,14 @@ class SlowBlock : public test::ScriptedPool {
       for (size_t i = loop.now() - began < first_pauses_after ? 0 : 1; i < offers.size(); ++i) {
         if (arrived[i] < size) offers[i].caller.report_progress(arrived[i]);
         if (arrived[i] == size) sync(offers[i]);
-        arrived[i] += kBytesInAMs;
+        arrived[i] += bytes_in_a_ms;
       }
     }
     EXPECT_TRUE(is_placed);
     return loop.now() - began;
   }
 
+ private:
   static void sync(const Offer& offer) {
     const auto domain = static_cast<uint32_t>(std::stoi(offer.to));
     offer.caller.reply(PieceAnswer{2, 0, {PerBlock<Receipts>::of(Receipts{{.disk = domain}})}, domain});
@@ -58,6 +58,13 @@ TEST_F(SlowBlock, ExpectedFailureAPauseAddsUnderTwoSecondsIfTheLinkNeedsThree) {
   const int64_t added_ms = to_ms(added_by_a_pause(3s));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(added_ms, 2000), "added_ms");
   EXPECT_LE(added_ms, to_ms(3s + kMostLate));
+}
+
+// Also a known issue: journal/copies-for-two-failures.md. This is a private uplink's share of a full link.
+TEST_F(SlowBlock, ExpectedFailureCopiesThatAreAllEquallySlowAreSentOnce) {
+  bytes_in_a_ms = 160;
+  time_to_place(5s, Duration::max());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(offers.size(), 2), "offers.size()");
 }
 
 }  // namespace
