@@ -12,3 +12,22 @@ So one machine cannot tell a fault of the design from a want of cores, and it ha
 1. Does the gain behind capped links hold on real links, with a helper killed or paused in the burst? That takes the rig: 25 VMs of 4 cores.
 2. Given the CPU that they need, do 160,000 ranks on 128 to 1,024 helpers stall for at most 2 s, with no IN_DOUBT? At the costs above, a burst in 2 s takes 60 cores of senders and 85 of helpers, before the tunnels' share. We use 24 and 32 VMs.
 3. What are the stall and the lag of the brief's full load, beside the floor? To compare with the last such run it takes the same 233 VMs, once, after the rig has passed.
+
+## A new sharded store could not be opened by a crowd
+
+In the first run of the counts, no rank could open its run in 100 s. One shard's CPU was full, the others were half idle, and nothing was written. The next two runs, unchanged, opened in 8 s.
+We first suspected the helpers' proof that they share a store, and then rivals for each run's declaration. A trace of the requests on one machine, with the first shard held to one core, showed the cause.
+
+`init` did not mark the shards, so the first writes did, and hundreds of threads had to agree on the first shard's marker. Each loser paused for a time that it took from a *read*, but a busy server's *listings* were 20 times slower.
+So losers outbid the leader before it could finish, and every new ballot made the listings slower still.
+
+Each row is one run of 160 runs opened by 1,280 private uplinks on 128 helpers, and adds to the row above:
+
+| | All open after, s | Requests about ballots |
+|---|--:|--:|
+| Before | None in 60 | |
+| A loser casts no ballot while the highest one keeps changing, and one thread of a process marks | 27 | 58,000 |
+| A caller that only waited removes only its own ballots | 18 | 10,000 |
+| `init` and `up` mark the shards | Under 15 | 4,500 |
+
+The first two mend any file that many callers create, and cover `init --offline`. The last removes this contest.

@@ -81,6 +81,46 @@ class CrampedStore final : public Store {
   size_t most_;
 };
 
+// A rival casts a higher ballot before each of the first listings. The last one may also create the file.
+class ContestedStore final : public Store {
+ public:
+  struct Counts {
+    int ballots = 0;
+    std::atomic<int> removals = 0;
+  };
+
+  ContestedStore(Store& store, Counts& counts, int rivals, std::string won = "")
+      : store_(store), counts_(counts), left_(rivals), won_(std::move(won)) {}
+
+  Result<bool> create(const std::string& key, const Buffers& contents) override {
+    return store_.create(key, contents);
+  }
+  Result<> put(const std::string& key, const Buffers& contents) override {
+    if (contents.empty()) ++counts_.ballots;
+    return store_.put(key, contents);
+  }
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
+    return store_.read(key, offset, size);
+  }
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override {
+    if (left_-- > 0) must(store_.put(fmt::format("{}/{:012}-rival", folder, round_ += 10), {}));
+    if (left_ == 0 && !won_.empty()) must(store_.put(won_, text("rival")));
+    return store_.list(folder);
+  }
+  Result<> remove(const std::string& key) override {
+    ++counts_.removals;
+    return store_.remove(key);
+  }
+  Result<> sync(const std::string& folder) override { return store_.sync(folder); }
+
+ private:
+  Store& store_;
+  Counts& counts_;
+  int left_;
+  std::string won_;
+  int round_ = 0;
+};
+
 class AgreeingStore : public testing::Test {
  protected:
   Result<bool> create(const std::string& key, int caller, int calls = INT32_MAX) {
@@ -151,6 +191,21 @@ TEST_F(AgreeingStore, RacersInASlowStoreLetTheLeaderFinish) {
           slow->create(fmt::format("jet/r/members/{}", race), text(std::to_string(caller))).has_value());
     });
   });
+}
+
+TEST_F(AgreeingStore, ACallerThatWasOutbidCastsNoBallotWhileOthersGetFurther) {
+  ContestedStore::Counts counts;
+  const auto own = make_agreeing_store(std::make_unique<ContestedStore>(*store, counts, 4));
+  EXPECT_TRUE(must(own->create("jet/r/declaration", text("1"))));
+  EXPECT_EQ(counts.ballots, 2);
+}
+
+TEST_F(AgreeingStore, ACallerThatOnlyWaitedRemovesOnlyItsOwnBallot) {
+  const std::string key = "jet/r/declaration";
+  ContestedStore::Counts counts;
+  const auto own = make_agreeing_store(std::make_unique<ContestedStore>(*store, counts, 4, key));
+  EXPECT_FALSE(must(own->create(key, text("1"))));
+  EXPECT_EQ(counts.removals, 1);
 }
 
 TEST_F(AgreeingStore, CallersThatDieAtAnyPointNeitherBlockTheFileNorChangeIt) {

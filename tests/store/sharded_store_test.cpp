@@ -1,3 +1,4 @@
+#include "common/store/marker.hpp"
 #include "store/fixtures.hpp"
 
 namespace tp {
@@ -37,6 +38,11 @@ TEST_F(Shards, RefusesAnyOtherList) {
   EXPECT_TRUE(fails_with(open("aa"), Code::kInvalid, "twice"));
   EXPECT_TRUE(fails_with(open("a"), Code::kInvalid, "2 to 64"));
   EXPECT_EQ(text_at(*must(open("abc")), "file"), "x");
+}
+
+TEST_F(Shards, SettingAStoreUpFixesItsList) {
+  must(mark_store(*must(open("abc"))));
+  EXPECT_TRUE(fails_with(open("acb"), Code::kInvalid, "list of shards has changed"));
 }
 
 TEST_F(Shards, RefusesAnEmptiedShard) {

@@ -44,6 +44,8 @@ class Agreement {
 
   // The first half, which needs no bytes. True if no ballot is higher.
   Result<bool> prepare() {
+    if (const Result<bool> waits = another_is_at_work(); waits.value_or(true))
+      return waits.map(std::logical_not());
     ballot_ = fmt::format("{:0{}}-{}", round_, kRoundDigits, random_name());
     Result<bool> leads = cast(ballot_, {});
     is_prepared_ = leads.value_or(false);
@@ -77,7 +79,15 @@ class Agreement {
     return store_.list(folder_).map([&](std::vector<StoreEntry> files) {
       seen_ = std::move(files);
       std::erase_if(seen_, [](const StoreEntry& file) { return !round_of(file); });
+      if (!seen_.empty()) round_ = std::max(round_, round_of(seen_.back()).value_or(0) + 1);
     });
+  }
+
+  // True if another caller has got further since the last look. A new ballot would undo that.
+  Result<bool> another_is_at_work() {
+    if (seen_.empty()) return false;
+    const std::string highest = seen_.back().name;
+    return look().map([&] { return !seen_.empty() && seen_.back().name != highest; });
   }
 
   // Call it only once the file exists. What it fails to remove does no harm.
@@ -92,6 +102,13 @@ class Agreement {
       removals.push_back(std::async(when, [&] { return store_.remove(folder_ + '/' + name); }));
     }
     for (const auto& removal : removals) removal.wait();
+  }
+
+  // The same for one that has only waited. If each of a crowd removed every ballot, that would take its
+  // square.
+  void withdraw() {
+    seen_.clear();
+    clear();
   }
 
   // For a caller that gives up, and may call again and again. The highest ballot stops whoever a lower one
@@ -121,7 +138,6 @@ class Agreement {
     if (const Result<> listed = look(); !listed) return fail(listed.error());
     // Either another has cleared up, or the listing cannot be trusted.
     if (std::ranges::count(seen_, name, &StoreEntry::name) == 0) return false;
-    round_ = round_of(seen_.back()).value_or(0) + 1;
     // A ballot that went with its run's folder has stopped nobody since.
     return seen_.back().name.starts_with(ballot_) &&
            std::ranges::count(seen_, ballot_, &StoreEntry::name) > 0;
@@ -151,6 +167,8 @@ class AgreeingStore final : public Store {
     Result<bool> created = create_by(*agreement, key, join(contents));
     if (!created) {
       agreement->prune();
+    } else if (!agreement->has_voted()) {
+      agreement->withdraw();
     } else if (!expected || !in_background("", agreement, &Agreement::clear)) {
       agreement->clear();
     }

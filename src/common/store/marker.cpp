@@ -56,6 +56,10 @@ Result<> mark_store(Store& store) {
     });
     if (!marked) return fail(marked.error());
   }
+  // A first write fixes the list of shards. It must not be left to a whole pool's helpers to agree on.
+  if (store.parts().size() > 1) {
+    if (const Result<bool> fixed = store.create(kStoreMarker, {}); !fixed) return fail(fixed.error());
+  }
   std::ignore = restore_control_ballast(store);  // A full store is still to be used.
   return {};
 }

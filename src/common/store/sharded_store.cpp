@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <mutex>
 
 #include "common/base/digest.hpp"
 #include "common/store/exclusive.hpp"
@@ -112,6 +113,8 @@ class ShardedStore final : public Store {
 
  private:
   Result<> ready_to_write() {
+    if (marked_) return {};
+    const std::lock_guard lock(marking_);  // Or this process's threads would be rivals.
     if (auto ready = ready_to_read(); !ready || marked_) return ready;
     return mark_shards(shards_).map([&] { marked_ = true; });
   }
@@ -132,6 +135,7 @@ class ShardedStore final : public Store {
   const std::vector<Shard> shards_;
   std::vector<std::atomic<bool>> exclusive_;
   std::atomic<bool> marked_ = false;
+  std::mutex marking_;
 };
 
 }  // namespace
