@@ -20,8 +20,10 @@ The merge after the seal no longer has the chosen vote, so a third member's losi
 | 100 | With the copy, which so small a ledger skips | 13, 7, 19, 6 and 20 ms | 12, 10, 13, 14 and 10 ms |
 | 500,000 | With the copy | 0.33, 0.48 and 0.62 s | 3.2, 1.1 and 1.5 s |
 | 500,000 | Also freeing the old registers 4,096 at a time | 0.23, 0.17 and 0.16 s | 4.5, 2.0 and 2.1 s |
+| 500,000 | 29a8c815 | 0.69, 0.45 and 0.51 s | 4.2, 3.9 and 3.7 s |
+| 100 | 29a8c815, nine times | 10 to 86 ms, median 27 | 11 to 37 ms, median 21 |
 
-With 100 votes and no handover, the longest wait was 5 to 9 ms. The second row showed a wrong guess, that only messages mattered: two of the old members are new ones too, and freeing their registers stopped their loops.
+With 100 votes and no handover, the longest wait was 5 to 9 ms in the first row, and 9 to 65 ms in the last. The second row showed a wrong guess, that only messages mattered: two of the old members are new ones too, and freeing their registers stopped their loops.
 
 **What is left.** The wait still grows a little with the votes. A new publisher copies them all to see whether they are old, and the driver frees its own list at once.
 All votes move behind the seal if no quorum votes, if three early copies fail, or if a new member fails after the seal. If a member that was read fails then, the third is read in full.

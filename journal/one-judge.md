@@ -50,14 +50,16 @@ before the backlog is published. This trial waited for the run to be closed inst
 
 - A ledger of two that loses one waits for it or for `forget`. It used to move on the survivor's word and etcd's.
 - A run is parked only once its records are stored. So in a full store an idle run keeps its members, sealed until a sender wants it.
-- A tombstone stays for as long as a dead fellow is listed. A drainer [waits](drain-beside-a-dead-member.md) if that fellow and the store are both away.
+- A tombstone stays for as long as a dead fellow is listed. A drainer with a given id [waits](drain-beside-a-dead-member.md) if that fellow and the store are both away.
 - Closing a parked run takes a copy of its snapshot, and two helpers. A lone one refuses, and says so.
 
 ## Targets that were missed
 
 The last two were met afterwards: see [the copy before the seal](copy-before-the-seal.md) and [opening on S3](opening-on-s3.md).
 
-- **Size.** The lifecycle's files went from 6,135 lines to about 5,100, and not 2,000 fewer. The migration of earlier releases, which replaced 716 of those, is 1,361 more.
+- **Size.** The lifecycle went from 5,899 lines at cbc8131 to 4,966 with this design, and not 2,000 fewer. At 1cb09d29 it has 5,648, so it is 251 smaller: the copy before the seal, two failures, moved runs and the quicker opening came since.
+  The migration of earlier releases, which replaced 716 of those lines, is 1,328 more. A search for repeated code found only declarations, so what is left could go only with what it does.
+  These are all lines of `ledger/`, less `acceptor`, `proposer`, `ending` and `roster*`, and of `duties`, `keeper`, `opener`, `declare`, `idle_watch`, `fellow_watch`, `left_listing`, `work_queue`, `entries`, `epoch`, `directory`, `hearsay`, `taken_runs`, `removed_runs`, `settle`, `adoption` and `claims`.
 - **The largest handover.** A ledger is still sealed while all its votes are copied, so one of 500,000 stays a known issue. Neither it nor a small one's stall was timed against the last release.
 - **Opening on S3.** A new run of a new simulation takes the time of 34 requests (10.1 s at 0.3 s each, one trial), against a target of 15. Four creates come in turn: the owner, the declaration, the claim that keeps earlier releases off, and the first link.
   Since only its declarer knows a new uid, the first link could be a plain write before the declaration. That was not built: a copy whose run is not yet declared could not tell a slow create from a removed run.
