@@ -56,3 +56,24 @@ and when its runs change, and otherwise asks each run for its next step. A wait 
 
 Python now makes every call to a store on another thread, since a folder can hang as a server can. The thread lingers
 for 50 ms, so a loop starts only one. Reading one cell took 0.2 ms before and after.
+
+## Later: masks, and dask
+
+`./run bench selections` alternates each of 25 indexes with the whole field, so that load cancels out. Slices and planes were within the noise of the target or under it, but for `[..., ::2]`. Masks were the worst.
+These are multiples of the whole field's 69 ms, for 512³ float32 in a folder, on two cores, one run each:
+
+| Index | Before | After | By |
+|---|---|---|---|
+| A random mask of half the cells | 13.6 | 2.0 | The mask goes to the library as bits. A count for each 256 gives any cell its place in the result, so chunks are still gathered side by side |
+| The same over the last two axes | 7.4 | 1.2 | The same |
+| A ball | 2.4 | 1.3 | The same |
+| `[..., ::2]` | 1.3 | 1.05 | Unrolling the copy |
+| Points on 5% of the cells | 3.8 | 5.6 | Nothing changed: that is the noise of NumPy's random reads beside other work |
+
+It has a cost in a field of 64³, whose blocks have rows of 16 cells: the ball went from 1.3 to 2.7 times half a millisecond, and a rare mask from 1.0 to 1.5, while the half went from 5.0 to 2.9.
+
+The target cannot be met in general. The whole field costs 1 ns of CPU a cell, and half of that is decoding, which any index that touches every chunk pays too.
+Points on 5% of the cells leave 10 ns for each, in which to check 24 bytes of index, sort it by chunk and write at random. A mask must be read twice, to count and to pack it, which NumPy does on one thread.
+
+Under dask a probe over 1,000 steps at 20 ms a request took 35 s, or 46 s for whole steps, on two cores. A chunk now has the steps that fit in 32 MiB, and it takes 1.4 to 1.6 s, or 2.3 to 2.4 s.
+Dask passes a slice down to the read, so picking one step still reads only that. Large fields get few steps to a chunk and gain little. Reading ahead for them was weighed and not built: it would guess, and `[::100]` would read 64 times too much.

@@ -25,3 +25,8 @@ A share is given the boxes of later shares that meet its bounds. For each chunk 
 Decoded values are first held to the raw range, and readers show the raw extremes. Otherwise the minimum and maximum, which were right before, would have moved by the bound.
 
 The recount is stored after the writers' statistics, and not in their place. Earlier readers check that those add up to the boxes' cells, and would have called the step damaged.
+
+## The cost
+
+With three helpers on two cores, in three alternating runs: 1,728 boxes of 33³ float32, or 248 MB, were published 0.15 to 0.18 s after they were saved, against 0.04 to 0.11 s for boxes that are not nodal.
+Eight boxes took 12 to 13 ms against 6 to 9.
