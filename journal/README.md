@@ -3,7 +3,7 @@
 Each entry gives a problem, the options that were tried, and why one was chosen. It describes the code and figures of its time; [the manual](../README.md#manual) describes today's.
 An entry marked **superseded** is kept to show why that design lost.
 
-Plain bugs are not listed. They are in [bugs/](bugs), or among this folder's other files.
+Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry is listed here, which a test checks.
 
 ## Foundations
 
@@ -23,6 +23,7 @@ Plain bugs are not listed. They are in [bugs/](bugs), or among this folder's oth
 - [Failing a compiled program that lost a block](exit-status.md)
 - [Default runs, and telling a writer that nothing will be published](telling-writers.md). **Partly superseded** by [seats-and-facts](seats-and-facts.md): judging a gap.
 - [Seats, and failing only on facts](seats-and-facts.md)
+- [Telling two launches of one name apart](two-launches-had-one-name.md)
 - [A uid for each run](run-uid.md)
 - [An ADIOS2 engine, through an interface that hides what an engine needs](adios2-engine.md)
 
@@ -39,6 +40,7 @@ Plain bugs are not listed. They are in [bugs/](bugs), or among this folder's oth
 - [Where to compress](where-to-compress.md). **Partly superseded** by [send-path](send-path.md): the default.
 - [Admission in a burst of 80,000 ranks](admission.md). **Superseded** by [send-path](send-path.md).
 - [Commits in a crowd](commits-in-a-crowd.md). **Partly superseded** by [send-path](send-path.md): its pacing of ranks.
+- [Commits in the full crowd: asking holders, and hedging](commits-in-doubt-in-the-full-crowd.md)
 - [The cost of waiting](cost-of-waiting.md). **Superseded** by [send-path](send-path.md).
 - [Full links](full-links.md). **Superseded** by [send-path](send-path.md).
 - [Spreading a burst](spread-bursts.md). **Superseded** by [send-path](send-path.md).
@@ -64,6 +66,7 @@ Plain bugs are not listed. They are in [bugs/](bugs), or among this folder's oth
 - [The journal on a helper's disk](local-disk.md)
 - [Repair never waits for the store](repair-never-waits-for-the-store.md)
 - [Copies and parities for two failures](copies-for-two-failures.md)
+- [Why a small failure domain sets the pace](small-domain-sets-the-pace.md)
 - [Pack size, and the default codec](pack-size.md)
 - [Write-back yields to intake](write-back-yields.md)
 - [Writing a step before it is complete](writing-early.md)

@@ -1,7 +1,7 @@
 # Adopting as a new run
 
 **Problem.** `adopt` gave a run's ledger to a second pool. A pool that is only cut off from the store cannot tell that from an outage, in which it must go on acknowledging. So those blocks were lost.
-[Keeping them failed](two-pools-served-one-run.md), and narrowing the window took leases on every vote, drafts of every manifest and a wait of 5.5 s.
+[Keeping them failed](bugs/two-pools-served-one-run.md), and narrowing the window took leases on every vote, drafts of every manifest and a wait of 5.5 s.
 
 | Option | Outcome |
 |---|---|

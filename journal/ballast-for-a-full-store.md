@@ -3,8 +3,8 @@
 **Problem.** Eight known issues were about a full store. They had three causes.
 
 1. "Full" could not be told from "down", and nothing kept room for the small files that `close`, `rm` and a join need.
-2. The [filler](later-steps-left-no-room-for-a-straggler.md) for a late step was a guess at that step's size.
-3. Packs were [put off](running-out-of-space.md) by [rules](run-with-a-gap-took-the-room.md) that each needed a ledger to answer, or the same helper to hold another run's records. Idle runs and parity went round them.
+2. The [filler](bugs/later-steps-left-no-room-for-a-straggler.md) for a late step was a guess at that step's size.
+3. Packs were [put off](running-out-of-space.md) by [rules](bugs/run-with-a-gap-took-the-room.md) that each needed a ledger to answer, or the same helper to hold another run's records. Idle runs and parity went round them.
 
 ## The test that failed one time in 20
 

@@ -3,7 +3,7 @@
 **Found** by running `tools/swings.py` with 80,000 ranks and 64, 256 and 64 helpers on one machine of 32 cores. Every block was saved and published, but P4 and P6 were broken. At fd49fd0, one machine
 gave 41,013 IN_DOUBT for 560,000 blocks. On a faster one, three alternating runs gave 454, 446 and 164, against 88, 0 and 0 at 598ee29.
 
-**Cause.** [Asking a block's holders](commit-did-not-ask-its-holders.md) came after the vote, on links that were still to be opened, and gave up on slow holders after 0.15 s. On 28 cores, with `--sizes 64 256 --period 6 --view-delay 6`:
+**Cause.** [Asking a block's holders](bugs/commit-did-not-ask-its-holders.md) came after the vote, on links that were still to be opened, and gave up on slow holders after 0.15 s. On 28 cores, with `--sizes 64 256 --period 6 --view-delay 6`:
 
 | Program | IN_DOUBT in three runs |
 |---|---|

@@ -20,7 +20,7 @@ script into one C++ file, which `status` and the metrics use too.
 | Times in the votes | Helpers' clocks differ, and each vote would grow, on disk too. |
 
 Chosen: each ledger member notes when a step last got a new vote, and reports ages with its counters. A member may have missed
-votes, so the newest view wins. When a ledger moves, [its members pass the times on](lag-restarted-with-the-ledger.md).
+votes, so the newest view wins. When a ledger moves, [its members pass the times on](bugs/lag-restarted-with-the-ledger.md).
 
 A step used to count as held up 5 s after it was first seen open, which is true of any run whose ranks write over 10 s. What
 marks a stuck step is that blocks have stopped coming.

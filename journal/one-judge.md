@@ -1,7 +1,7 @@
 # One judge for a run's ledger
 
 **Problem.** "What follows this configuration?" had four judges: etcd's swap, the members' nomination, the store's records of members, and its claims. One function reconciled them from six places.
-The remaining losses lay between them ([a lost parking](lost-parking-outranks-members.md), [a parked run forgotten with etcd](parked-run-forgotten-with-etcd.md)), the last fix for one caused a hang,
+The remaining losses lay between them ([a lost parking](bugs/lost-parking-outranks-members.md), [a parked run forgotten with etcd](bugs/parked-run-forgotten-with-etcd.md)), the last fix for one caused a hang,
 and nine of the last ten bugs came from fixes. A drain also waited for a closed run's whole backlog, 65 s for 40 steps on a slow S3, because its last members owed the publishing.
 
 **Choice.** A run is a chain of epochs, and each names the only judge of its successor: Paxos among its members, or an exclusive create if it is parked. etcd is a hint.

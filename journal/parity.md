@@ -34,10 +34,10 @@ It reads them all only for a stripe that is stuck.
 ## What is worse than with a copy
 
 - A second loss matters on up to six other disks instead of one.
-- If a holder is lost while the store is down and a sibling is already in the store, its record cannot be rebuilt until the store is back. [The parity is copied](parity-had-one-copy-in-an-outage.md) meanwhile.
+- If a holder is lost while the store is down and a sibling is already in the store, its record cannot be rebuilt until the store is back. [The parity is copied](bugs/parity-had-one-copy-in-an-outage.md) meanwhile.
 - A block waits for its stripe's slowest piece, and then for the parity. In 24 `--long-queue` seeds a slow helper added at most 1.4 s with parity, and 1.1 s without. Another seed reached 1.8 s.
 
 ## A wrong guess
 
 A fault test destroyed a second disk, with the store down, as soon as the first helper's lease had expired, and lost a block. A holder mirrors a record only once its partner's
-lease has expired, and on its next retry, with or without parity. The test was made to wait for the repair, which was wrong too: [repair now starts sooner](repair-waited-for-the-lease.md).
+lease has expired, and on its next retry, with or without parity. The test was made to wait for the repair, which was wrong too: [repair now starts sooner](bugs/repair-waited-for-the-lease.md).

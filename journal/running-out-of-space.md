@@ -16,7 +16,7 @@ turn, second holders too, so the room went to two copies of parts of many steps.
 | **Put off only steps after the one that is being published** | Chosen. All 40 steps appear, in a test of 9 s |
 
 The question costs three small calls a pack, and only while a helper has records from before its last failed write. If no member is publishing, because the oldest
-step is incomplete or can never be published, packs go as usual, after [a reserve for a step that lacks blocks](later-steps-left-no-room-for-a-straggler.md).
+step is incomplete or can never be published, packs go as usual, after [a reserve for a step that lacks blocks](bugs/later-steps-left-no-room-for-a-straggler.md).
 
 ### Holders that are back before their ledger
 

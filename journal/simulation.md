@@ -95,6 +95,6 @@ and a killed or paused uplink broke none at all. Every failure was of P6, in a p
 | `--hog` | With no fault, runs of two ranks waited 4.9 to 8.1 s beside a hog of private uplinks. A slow disk frees its window in lumps, 400 ms apart, and a request is kept for 100 ms, so first place in the fair queue was worth nothing. | A run whose step fits the least credit may pass a full window, within 1 MiB. |
 | `--hog` | At 12 MB/s the least credit of 4 MiB is a queue of up to 700 ms, and so was the backlog that a compressing helper allowed itself. Senders hedged healthy helpers, which added to the load. | The floor shrinks to 1 MiB while syncs come late. The backlog follows the window. |
 
-Two faults that these plots found have files of their own: [small runs beside a hog](small-runs-starved-beside-a-hog.md), and [private uplinks on a narrow link](private-uplinks-drowned-commits.md).
+Two faults that these plots found have files of their own: [small runs beside a hog](bugs/small-runs-starved-beside-a-hog.md), and [private uplinks on a narrow link](bugs/private-uplinks-drowned-commits.md).
 
 **Wrong guess.** Bursts seemed dear because of their bytes. Most of the time went into a check that searched every disk for every answer.

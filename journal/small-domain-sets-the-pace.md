@@ -1,6 +1,6 @@
 # A small failure domain sets the pace
 
-**Found** by an independent test of the rule that [keeps copies in two domains](copies-in-one-domain.md). With domains of 8, 1 and 1 helpers and a burst that disks limit, pausing one of the two lone helpers adds over 2 s.
+**Found** by an independent test of the rule that [keeps copies in two domains](bugs/copies-in-one-domain.md). With domains of 8, 1 and 1 helpers and a burst that disks limit, pausing one of the two lone helpers adds over 2 s.
 
 **No placement can keep both promises there.** Call the large domain A, and the lone helpers b and c. Let one disk take r bytes a second, and the burst have B bytes that do not compress. Let the store be down, or no faster than a disk, as sends must bear.
 

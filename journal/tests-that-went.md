@@ -77,4 +77,4 @@ The others are as strict, or stricter:
 | 369c7da, ab672ff | The pause is timed from when the rank has stopped, so it is no shorter. The listing's test still compares revisions, and lost only a false alarm |
 
 With 4 KB in every seed that has private uplinks, 40 seeds of `--long-queue` took over 20 minutes of CPU, which is too much for CI. Seed 24 added 2,018 ms to a stall of 15.4 s.
-That looks like [the known tail](long-queue-tail.md), but was not traced. The other three plots were not tried in that way.
+That looks like [the known tail](bugs/long-queue-tail.md), but was not traced. The other three plots were not tried in that way.

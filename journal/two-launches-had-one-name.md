@@ -21,7 +21,7 @@ A rank on several nodes that cannot see the title keeps its port, and is refused
 `test_the_parts_of_a_heterogeneous_step_share_a_run_or_ask_for_a_name` fails without the fix. A heterogeneous job was run by hand only, since Slurm takes half a minute to start one.
 
 **Cost.** A default run under `srun`, or under Open MPI 4 or Intel MPI on several machines, costs each rank one more call at `open`, and the store two small files. At first that call also
-[needed the store](late-ranks-needed-the-store.md).
+[needed the store](bugs/late-ranks-needed-the-store.md).
 FIND_RUN has changed, and `.launches` has two new kinds of file.
 
 ## Simulations in turn

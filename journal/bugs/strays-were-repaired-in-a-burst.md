@@ -1,6 +1,6 @@
 # Records that only queued were repaired, and lengthened the burst
 
-**Found** by `simulate --long-queue`: at seed 10 a slow link added 2.04 s. It was first taken for [the long queue's tail](../long-queue-tail.md), and listed as expected.
+**Found** by `simulate --long-queue`: at seed 10 a slow link added 2.04 s. It was first taken for [the long queue's tail](long-queue-tail.md), and listed as expected.
 But the whole sweep's simulated time had grown by 8%, and the seed's trace had 642 repairs, most of them among healthy helpers, from 3 s into the burst.
 
 **Cause.** [Repair without the store](../repair-never-waits-for-the-store.md) copied every record whose sender had not named its partner within 3 s. In a long queue that is many, since the second copy still waits.

@@ -38,5 +38,13 @@ class Page:
     def links(self):
         return re.findall(r"\]\(([^)\s]+)\)", re.sub(r"`[^`]*`", "", self.prose))
 
+    def broken_links(self) -> list[str]:
+        return [link for link in self.links() if "://" not in link and not self._resolves(link)]
+
+    def _resolves(self, link: str) -> bool:
+        file, _, anchor = link.partition("#")
+        target = (self.path.parent / file).resolve() if file else self.path
+        return target.exists() and (not anchor or anchor in Page(target).anchors())
+
 
 PAGES = [Page(path) for path in [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]]

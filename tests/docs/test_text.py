@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from docs.pages import PAGES, Page
+from docs.pages import PAGES
 from support.build import run_tidepool
 
 pytestmark = pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
@@ -33,9 +33,4 @@ def test_commands_and_options_exist(page):
 
 
 def test_links_resolve(page):
-    for link in page.links():
-        if "://" not in link:
-            file, _, anchor = link.partition("#")
-            target = (page.path.parent / file).resolve() if file else page.path
-            assert target.exists(), link
-            assert not anchor or anchor in Page(target).anchors(), link
+    assert not page.broken_links()

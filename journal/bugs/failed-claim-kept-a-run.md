@@ -1,6 +1,6 @@
 # A claim that had failed kept a run from another pool
 
-**Found** by a review of the [agreement on S3](slipping-creates.md), and shown with a server that refuses the last write of a create.
+**Found** by a review of the [agreement on S3](../slipping-creates.md), and shown with a server that refuses the last write of a create.
 
 **Cause.** A pool that resumed a parked run voted for its claim, and then could not write the claim itself. When it stopped it saw no claim, and so none to end. The next pool's create took over the vote's bytes, wrote the first pool's claim, and got a conflict. Nothing was lost.
 

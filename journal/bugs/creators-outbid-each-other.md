@@ -2,7 +2,7 @@
 
 **Found** by an independent test of the pool's core, with no fault. At 150 ms a request, a new run took 35 to 41 s to open, and 3 s at 598ee29.
 
-**Cause.** Several helpers create the same file when a run opens, and first [agree on its bytes](slipping-creates.md). One that was outbid paused for 20 ms at first, whatever the store's speed. It then outbid the leader, which needs five more requests. Ballots went to round 17.
+**Cause.** Several helpers create the same file when a run opens, and first [agree on its bytes](../slipping-creates.md). One that was outbid paused for 20 ms at first, whatever the store's speed. It then outbid the leader, which needs five more requests. Ballots went to round 17.
 
 **Fix.** The pause adds five times what a request has just taken, and a random part that grows with each try.
 

@@ -16,4 +16,4 @@ Starting a new history instead would leave the old run's handle, its unsaved put
 Another independent test found that the process's record of the steps that it has sent was kept under the name too, so on a new connection `finish` refused a step before the removed run's last.
 That record now starts anew when the sequence number changes. `test_a_new_connection_may_finish_a_removed_run_s_namesake_with_an_earlier_step` fails without that.
 
-**Since then.** The old handle could still send to the new run. [A uid for each run](run-uid.md) ended that, and replaced both fixes.
+**Since then.** The old handle could still send to the new run. [A uid for each run](../run-uid.md) ended that, and replaced both fixes.

@@ -16,6 +16,6 @@ holder's own domain and rule, and a copy that turns out to share a domain is not
 Where domains differ much in size, the small ones take a copy of every block, and set the pace.
 
 **A wrong guess.** At first silent helpers counted too. An independent test of the fix showed that a domain which had died long ago then let one paused helper stop every send. With only
-two domains alive the ledger cannot outlast either, so counting the third bought nothing. The same test showed the pace: with domains of 8, 1 and 1 helpers, a paused one left the other to take a whole burst, which [no placement avoids](small-domain-sets-the-pace.md).
+two domains alive the ledger cannot outlast either, so counting the third bought nothing. The same test showed the pace: with domains of 8, 1 and 1 helpers, a paused one left the other to take a whole burst, which [no placement avoids](../small-domain-sets-the-pace.md).
 
 **Not taken.** Refusing every pair whose holders have a newer view needs no new field, but would stall a pool of one domain through each resize.

@@ -25,7 +25,7 @@ and refuse more blocks in every burst. No limit helps a thread that gets no CPU 
 
 ## A starved uplink was taken for a dead one
 
-Once [the uplink kept to its job's cores](uplink-keeps-to-its-job.md), that test failed now and then with 300 ranks, once after 8 s. The uplink was one thread among 600, and silent for over 0.5 s. Each rank then started an uplink of its own, on the same core.
+Once [the uplink kept to its job's cores](../uplink-keeps-to-its-job.md), that test failed now and then with 300 ranks, once after 8 s. The uplink was one thread among 600, and silent for over 0.5 s. Each rank then started an uplink of its own, on the same core.
 These are the slowest answers of 20 runs, four at once on cores of their own:
 
 | Program | 300 ranks | 1,200 ranks, in 4 or 8 runs |

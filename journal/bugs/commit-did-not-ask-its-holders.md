@@ -19,6 +19,6 @@ and asks the holders of its stripe in turn. Otherwise the rank stays in doubt, a
 
 **Cost.** A commit may take one more round trip, and a helper asks each holder up to ten times a second. A striped block whose holder is paused takes 50 ms and two round trips more. Two holders that both restart during a commit leave it in doubt.
 
-The holders are now [asked beside the vote](commits-in-doubt-in-the-full-crowd.md), so an answer can be up to 0.6 s old.
+The holders are now [asked beside the vote](../commits-in-doubt-in-the-full-crowd.md), so an answer can be up to 0.6 s old.
 
 **What is left.** Both holders can be lost after the last answer and before the rank hears SAVED. No protocol can close that gap, since any check precedes its message, and the outcome is that of [two losses just after the acknowledgement](repair-waited-for-the-lease.md).

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients, in launches of over 16 ranks that start a program for each output. 598ee29 had no such check, and passed.
 
-**Symptom.** Every later program of a rank was taken for [another simulation](two-launches-had-one-name.md#simulations-in-turn). That happened if the pool was down while one closed, or after each of three helpers had been paused once.
+**Symptom.** Every later program of a rank was taken for [another simulation](../two-launches-had-one-name.md#simulations-in-turn). That happened if the pool was down while one closed, or after each of three helpers had been paused once.
 
 **Cause.** Only its leaving told the roster that a program had sent anything, and a leaving is tried once. And each member counted its programs and senders by itself, so once each had missed a different leaving, none had the full count.
 

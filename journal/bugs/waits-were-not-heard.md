@@ -4,7 +4,7 @@
 
 **Cause.** A wait travelled only with a block's own requests, which go where the trouble is. It lapsed after 3 s, and no news then counted as good news.
 
-**Fix.** Each uplink sends a [pulse](../docs/protocol.md#pulses) to any one helper that answers, also while nothing waits. The stall is unknown if an uplink falls silent, or the ledger lacks a quorum. A stall that has ended gets the cause that most looks saw.
+**Fix.** Each uplink sends a [pulse](../../docs/protocol.md#pulses) to any one helper that answers, also while nothing waits. The stall is unknown if an uplink falls silent, or the ledger lacks a quorum. A stall that has ended gets the cause that most looks saw.
 Waits in a commit now count too. Blocks' requests no longer carry a wait.
 
 **Tests.** `test_the_stall_grows_while_all_helpers_but_one_are_paused`, in a browser, `test_a_run_whose_ranks_reach_no_helper_is_unknown`, and `health_test.cpp` and `board_test.cpp`.

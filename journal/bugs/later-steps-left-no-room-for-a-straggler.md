@@ -1,6 +1,6 @@
 # Later steps left no room for a straggler
 
-**Found** while mending [full stores](running-out-of-space.md). Later steps filled the store while the oldest waited for a block. Nothing was published, so nothing could be deleted, and the store had to be enlarged.
+**Found** while mending [full stores](../running-out-of-space.md). Later steps filled the store while the oldest waited for a block. Nothing was published, so nothing could be deleted, and the store had to be enlarged.
 
 **Cause.** The later packs are the only copies, and a store cannot be asked to keep room.
 
