@@ -1,4 +1,4 @@
-"""What the README lists as known issues of writing. journal/ says why each stays."""
+"""What docs/known-issues.md lists about writing. journal/ says why each stays."""
 
 import shutil
 
