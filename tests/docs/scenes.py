@@ -72,8 +72,11 @@ def load_testing(session, _):
     session.variables.update(I="0", N="1", J="0", M="1")
 
 
-def operating(session, _):
+def metrics(session, _):
     session.stand_in("--port 9480", f"--port {free_port()}")
+
+
+def resizing(session, _):
     hook = session.dir / "hook"
     hook.write_text('#!/bin/sh\n[ "$2" = 64 ] && touch asked-for-64\n')
     hook.chmod(0o755)
@@ -122,7 +125,7 @@ def check_writing(session):
 
 
 BEFORE = {"docs/analysis.md": analysis, "docs/cluster.md": cluster, "docs/load-testing.md": load_testing,
-          "docs/operating.md": operating, "docs/reading.md": reading, "docs/results.md": results,
-          "docs/stores.md": stores, "docs/adios2.md": adios2,
+          "docs/metrics.md": metrics, "docs/reading.md": reading, "docs/results.md": results,
+          "docs/stores.md": stores, "docs/adios2.md": adios2, "docs/resizing.md": resizing,
           "docs/owners.md": owners, "docs/paraview.md": paraview}
 AFTER = {"docs/blocks.md": check_writing, "docs/writing.md": check_writing}
