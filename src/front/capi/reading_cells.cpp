@@ -1,4 +1,6 @@
 // The calls of <tidepool/results.h> on listed cells, and on a field over many steps.
+#include <fmt/format.h>
+
 #include <bit>
 #include <numeric>
 
