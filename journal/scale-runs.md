@@ -11,7 +11,7 @@ So one machine cannot tell a fault of the design from a want of cores, and it ha
 
 1. Does the gain behind capped links hold on real links, with a helper killed or paused in the burst? That takes the rig: 25 VMs of 4 cores.
 2. Given the CPU that they need, do 160,000 ranks on 128 to 1,024 helpers stall for at most 2 s, with no IN_DOUBT? At the costs above, a burst in 2 s takes 60 cores of senders and 85 of helpers, before the tunnels' share. We use 24 and 32 VMs.
-3. What are the stall and the lag of the brief's full load, beside the floor? To compare with the last such run it takes the same 233 VMs, once, after the rig has passed.
+3. What are the stall and the lag of the full load, beside the floor? To compare with the last such run it takes the same 233 VMs, once, after the rig has passed.
 
 ## A new sharded store could not be opened by a crowd
 

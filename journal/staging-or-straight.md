@@ -14,7 +14,7 @@ burst. The slow store adds 20 ms to a pack on average, and 500 ms more to one in
 | | Straight | 0.90, 0.93, 0.95 | 1.70, 1.54, 1.64 | 3.5 | 0.08 |
 
 With a fast store, straight wins clearly: a third less stall, about a sixth less CPU, and 60 MB of memory against 170. Part of that
-is this machine, where both copies and the store share one disk. Staging's stall does not depend on the store at all.
+comes from running on one machine, where both copies and the store share one disk. Staging's stall does not depend on the store at all.
 
 **Staging stays.**
 

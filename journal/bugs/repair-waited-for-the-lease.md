@@ -20,4 +20,4 @@ a process's end and a rebuilt one within 2 s. After a power loss both have it wi
 pool copy them as well.
 
 **What is left.** Two losses before the repair has ended destroy a block, and no repair can change that. Two copies, or one parity, hold enough for one loss; when both disks go in the same instant, the bytes are nowhere. With k copies the same is true of k losses,
-and the brief asks for one. Nor can the window be zero: the survivor must first learn of the loss and send the bytes. `test_both_holders_are_lost_at_once_after_the_acknowledgement` is expected to fail.
+and the promise is for one. Nor can the window be zero: the survivor must first learn of the loss and send the bytes. `test_both_holders_are_lost_at_once_after_the_acknowledgement` is expected to fail.

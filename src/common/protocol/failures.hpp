@@ -15,7 +15,10 @@ constexpr uint32_t domains_to_bear(uint32_t failures) { return 2 * failures + 1;
 // Of those members. It is also the fewest helpers that can save a block.
 constexpr uint32_t quorum_to_bear(uint32_t failures) { return failures + 1; }
 
-// Wherever two meet, the greater holds. So helpers can restore it to an etcd that has lost it.
+// Two saves a block whose second holder fails before the first is repaired. It is off because it needs five
+// domains, and a burst that links limit takes 1.2 to 1.5 times as long. Choose it for a pool of many hundreds
+// of helpers: journal/copies-for-two-failures.md.
+// Of two settings the greater holds. So helpers can restore it to an etcd that has lost it.
 struct FailureSetting {
   uint64_t changes = 0;  // How often an operator has changed it.
   uint32_t failures = 1;
