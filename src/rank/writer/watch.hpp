@@ -37,6 +37,8 @@ class Watch {
   // The calling thread is waiting for blocks to be saved, or has just been refused. `closing`: after that it
   // will hang up.
   void caller_waits(Instant now, bool closing = false);
+  // True if the last attempt was not saved, so that the next is most likely its retry.
+  [[nodiscard]] bool is_blocked(Instant now) const { return blockage_ && !blockage_->is_over(now); }
   // A sentence to add, on the block or the fault for which the pool refuses this connection's. Or nothing.
   [[nodiscard]] std::string cause() const { return blockage_ ? blockage_->cause : ""; }
   // Why the callers that are waiting now do so in vain. Their blocks are still tried.

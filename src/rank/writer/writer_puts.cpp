@@ -9,7 +9,7 @@
 namespace tp {
 namespace {
 
-// Each retry of a send does that work again, and it counts against the call's 2 s. The attempt does the rest.
+// It counts against the call's 2 s. The attempt does the rest.
 constexpr Duration kOnePassTime = 50ms;
 
 const char* unit_of(const Writer::Run& run) { return run.declaration.writers == 0 ? "block" : "step"; }
@@ -26,9 +26,12 @@ Result<SendReport> Writer::send(Run& run, const UserBlock& block) {
   const Instant called = now();
   const auto placement = place(run.declaration, block);
   if (!placement) return fail(placement.error());
-  auto outgoing = prepare(run, *placement, nullptr, true);
-  if (!outgoing) return fail(outgoing.error());
   Lock lock(mutex_);
+  const bool is_retry = run.watch.is_blocked(called);  // The session then has the record already.
+  lock.unlock();
+  auto outgoing = prepare(run, *placement, nullptr, !is_retry);
+  if (!outgoing) return fail(outgoing.error());
+  lock.lock();
   if (const Result<> admitted = admit(run, placement->key.first); !admitted) return fail(admitted.error());
   Result<SendReport> answer = send_once(run, std::move(*outgoing), called, lock);
   attend(run, std::move(lock));
