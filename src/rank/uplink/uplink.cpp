@@ -81,11 +81,17 @@ void Uplink::serve(Start start) {
 
 template <class Reply>
 Task<> Uplink::answer(Task<Result<Reply>> work, Caller caller) {
-  ++ranks_[caller.link()].other_calls;
-  called_.ring();
+  ++note_call(caller.link()).other_calls;
   const Result<Reply> reply = co_await work;
   if (const auto rank = ranks_.find(caller.link()); rank != ranks_.end()) --rank->second.other_calls;
   caller.reply(reply);
+}
+
+Uplink::Rank& Uplink::note_call(LinkId link) {
+  Rank& rank = ranks_[link];
+  if (!rank.waits()) rank.waits_since = loop_.now();
+  called_.ring();
+  return rank;
 }
 
 void Uplink::on_attach(Attach request, const Caller& caller) {
@@ -131,8 +137,9 @@ void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer
   // Here, so that a piece is never refused whole for one rank's sake.
   const Result<> fits = run->check_block(request.step.step, request.block.slot, request.block.box);
   if (!fits) return caller.refuse(fits.error());
-  ranks_.at(caller.link()).recent.note_use(run->id);
-  const auto [last, is_its_first] = ranks_.at(caller.link()).last_steps.try_emplace(run->id);
+  Rank& rank = note_call(caller.link());
+  rank.recent.note_use(run->id);
+  const auto [last, is_its_first] = rank.last_steps.try_emplace(run->id);
   const bool begins_step = std::exchange(last->second, request.step.step) < request.step.step || is_its_first;
   Waitlist::Block block{
       .run = shape_of(*run),
@@ -150,14 +157,12 @@ void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer
           },
       .heard = loop_.now(),
       .leaves_by = loop_.now() + (begins_step ? arrivals_.note_first_block(request.step, loop_.now()) : 0ms)};
-  const auto [place, is_new] =
-      ranks_.at(caller.link()).blocks.try_emplace(request.ticket, *this, std::move(block), caller);
+  const auto [place, is_new] = rank.blocks.try_emplace(request.ticket, *this, std::move(block), caller);
   if (!is_new) return caller.refuse({Code::kInvalid, "the ticket is in use"});
   Submitted& submitted = place->second;
   submitted.scope.spawn(stage(submitted, request.ticket));
   waitlist_.supply(submitted.block, payload);
   room_.ring();
-  called_.ring();
 }
 
 void Uplink::on_supply(const Supply& request, const Caller& caller, const Buffer& payload) {
@@ -281,8 +286,9 @@ Task<> Uplink::beat() {
     if (!std::exchange(any_waits, false)) co_await called_;
     co_await sleep(loop_, kBeat);
     for (const auto& [link, rank] : ranks_) {
-      if (rank.blocks.empty() && rank.other_calls == 0) continue;
+      if (!rank.waits()) continue;
       any_waits = true;
+      if (loop_.now() - rank.waits_since < kBeat / 2) continue;  // Most calls end before the next.
       Beat beat{.wants_answer = waitlist_.is_wary()};
       for (const auto& [ticket, submitted] : rank.blocks) beat.reasons[ticket] = reason(submitted);
       to_ranks_.tell(link, beat);

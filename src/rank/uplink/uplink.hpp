@@ -41,6 +41,9 @@ class Uplink {
     std::map<RunId, StepIndex> last_steps;  // That it has submitted a block of.
     size_t other_calls = 0;
     RecentRuns recent;
+    Instant waits_since;
+
+    [[nodiscard]] bool waits() const { return !blocks.empty() || other_calls > 0; }
   };
 
   void on_attach(Attach request, const Caller& caller);
@@ -55,6 +58,7 @@ class Uplink {
   template <class Reply>
   Task<> answer(Task<Result<Reply>> work, Caller caller);
 
+  Rank& note_call(LinkId link);
   Task<> stage(Submitted& submitted, uint64_t ticket);
   Task<Result<Staged>> place_and_prepare(Submitted& submitted);
   Task<Result<Saved>> commit(Commit request, LinkId link);
