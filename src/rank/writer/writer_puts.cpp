@@ -118,7 +118,7 @@ Result<bool> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration ti
   claims_.end_copy(thread);  // If a signal handler has left it.
   const auto has_room = [&] {
     const size_t held = held_bytes(now());
-    return claims_.wait(thread, now()) && (held == 0 || held + bytes <= options_.buffer_bytes);
+    return claims_.wait(thread, now()) && (held == 0 || held + bytes <= usable_buffer_bytes(run));
   };
   const auto is_awaited = [&] {
     const StepIndex refused = run.watch.refused_from();
