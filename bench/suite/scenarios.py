@@ -7,8 +7,8 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
-from suite import (cpu, failures, handover, limits, links, many_fields, parts, plugins, publishing, reads,
-                   step_limits, steps, steps_faults, users)
+from suite import (cpu, failures, handover, limits, links, many_fields, open_steps, parts, plugins,
+                   publishing, reads, step_limits, steps, steps_faults, users)
 from suite.capped import capped_loopback
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
@@ -146,6 +146,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "slow-s3-analyses": partial(publishing.on_slow_s3, steps=12, ranks=32, pictures=True),
         "slow-s3-kill": publishing.after_a_kill,
         "backlog": publishing.backlog,
+        "open-steps": open_steps.pace,
     },
     "steps": {
         "many-fields": steps.many_fields,

@@ -6,6 +6,6 @@
 
 **Fix.** `PackQueue` keeps the steps in order of their turn. The acceptor keeps its counts as it goes.
 
-**Test.** `test_a_long_backlog_is_published_at_half_the_pace_of_a_short_one`, which fails with either cause left in.
+**Measure.** `./run bench open-steps`, whose target was missed with either cause left in. It was first a test, which also failed whenever the machine was busy.
 
 **Cost.** Three more tree nodes for each step that waits.

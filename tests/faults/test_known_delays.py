@@ -39,31 +39,6 @@ def test_a_resend_to_a_published_step_is_answered_while_the_store_is_slow(make_d
     assert answer == tidepool.Outcome.SAVED
 
 
-def test_a_long_backlog_is_published_at_half_the_pace_of_a_short_one(make_drill):
-    site = make_drill(3).site
-    fields = {"u": tidepool.Field((1,), "float32", 1, lossless=True)}
-    one = noise((1,))
-
-    def time_for_100_steps(name, backlog):
-        sim = client.open(name, fields=fields)
-        for step in range(1, backlog):
-            sim.put(step, "u", 0, (0,), one)
-        sim.flush(timeout=120)
-        save(sim, 0, "u", 0, (0,), one)
-        published(site, name, 0)
-        began = time.monotonic()
-        published(site, name, 100)
-        return time.monotonic() - began
-
-    client = tidepool.connect(site.file)
-    try:
-        short = time_for_100_steps("short", 101)
-        hold_to(2 * short + 0.5, time_for_100_steps("long", 20_000))
-    finally:
-        with contextlib.suppress(tidepool.Error):
-            client.close(timeout=0.1)
-
-
 @pytest.mark.xfail(strict=True, raises=Shown,
                    reason="the one helper that is left outside the large domain takes a copy of every block")
 def test_a_paused_helper_of_a_small_domain_adds_little_to_a_burst(make_drill):
