@@ -34,12 +34,6 @@ def test_the_other_run_is_not_held_up(make_pool):
     assert longest_wait_of_another_run(make_pool(3), 20_000, 64) < 2
 
 
-class HeldUp(Exception):
-    pass
-
-
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=HeldUp, reason="members free all its votes in one turn")
 def test_the_widest_step_does_not_hold_another_run_up(make_pool):
-    if (longest := longest_wait_of_another_run(make_pool(3), 524_288, 2)) >= 2:
-        raise HeldUp(f"{longest:.1f} s")
+    assert longest_wait_of_another_run(make_pool(3), 524_288, 2) < 2
