@@ -32,6 +32,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Rebuilding the send path](send-path.md)
 - [The rank's one pass, and the uplink's threads](raw-path.md)
 - [An uplink keeps to its job's share of a machine](uplink-keeps-to-its-job.md)
+- [A crowd's small blocks share pieces](small-blocks-share-pieces.md)
 - [Whom to serve first](whom-to-serve-first.md)
 - [A record shrinks while it waits](shrinking-while-waiting.md)
 - [The slowest sender](slowest-sender.md)

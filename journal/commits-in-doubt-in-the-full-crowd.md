@@ -47,6 +47,13 @@ still spoke in time. The next thing to try is to judge that word against the qui
 
 We did not let a member accept a lower ballot for the same digest. The higher one's proposer may have bound another digest, which it found in an earlier vote.
 
-**Test.** `WhenEveryHelperIsSlowNoVoteIsAskedForTwice` is an expected failure.
+## Hedges share a ballot
 
-**Left.** The bug is open. Even with fewer hedges, a pool that is starved enough takes over 1.9 s for some commits, since nothing holds a rank's second attempt back.
+Those rules all tried to hedge less. This one makes a hedge harmless. A ballot is named after a hash of its batch's slots, digests and holders, so helpers that are given the same batch have the same ballot.
+They bind it only to the batch's own digests. One that finds another digest's vote goes on under a ballot of its own. One that is outbid first tries the round that it was told of, which may be its twin's.
+
+With 80 ranks on 16 helpers that all have 65 ms of delay, outbid answers fell from 333 to none. [Fuller pieces](small-blocks-share-pieces.md) then cut the overload itself.
+
+**Tests.** `HelpersThatAreAskedForTheSameVotesDoNotOutbidEachOther` fails without it, and `SharedBallots` guards the rule.
+
+**Left.** A slow pool is still asked twice, so `WhenEveryHelperIsSlowNoVoteIsAskedForTwice` is an expected failure. A pool that is starved enough still takes over 1.9 s for some commits.

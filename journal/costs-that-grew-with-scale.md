@@ -28,6 +28,9 @@ The last four were not on our list of suspects. Nor was each helper's walk throu
 A scheduler ends its oldest jobs first, so all elders may drain at once. A new elder that only asked would find them gone. And a launch's age cannot be pushed, since only the asker can bound the time on the way.
 So the old elder tells the new one to fetch, and waits. Before, the news was lost once all who had heard it had left, and every joiner fetched the ages of all launches from four helpers.
 
+That still lost the news if all elders died within one lease. So as many other helpers, from a random place in the ring, now witness each piece. A witness hands it on once none of the elders that were told is left.
+Replacing an elder when its link closes would not help if all die at once, and a copy in etcd would need a read and a clean-up that helpers do not have. The news is still lost if the witnesses have gone too.
+
 ## Looks in the store
 
 | Option | Verdict |

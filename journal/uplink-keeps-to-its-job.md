@@ -13,4 +13,4 @@ weighed as much as a whole job, or as all the helpers. It also ran on cores that
 
 **Cost.** Where ranks outnumber their cores, the uplink waits its turn among them.
 
-**Left.** Beats are as before: one in 200 ms to each rank that waits. A rank leaves a silent uplink after 500 ms, so fewer would need a sign of life in shared memory.
+**Left.** A rank that has waited for 100 ms gets a beat every 200 ms. It leaves a silent uplink after 500 ms, so fewer would need a sign of life in shared memory.

@@ -21,7 +21,7 @@ Compressing a block again after a late retry was a wrong guess: the codec had 5%
 **Not fixed.** 27 of those 30 late answers were BUSY, which is due after 1 s. The rest of their time passed in a rank that was waiting to run. An earlier limit would move the number of ranks at which that happens,
 and refuse more blocks in every burst. No limit helps a thread that gets no CPU for 2 s.
 
-**Test.** `test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds` holds 300 ranks to the promise, and is expected to fail with 1,200.
+**Test.** `test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds` holds 300 ranks to the promise. `test_a_rank_with_a_thousandth_of_a_core_is_answered_within_two_seconds` is expected to fail.
 
 ## A starved uplink was taken for a dead one
 
@@ -39,3 +39,17 @@ These are the slowest answers of 20 runs, four at once on cores of their own:
 | **They wait up to 2 s, and look every 0.5 s** | 0.86 to 1.32 s | 6.0 to 13.3 s |
 
 The first three trials were wrong guesses. The last was kept, since 300 ranks then keep the promise. It costs 1,200 ranks, which broke it already, some seconds more: their uplink seems never to get enough of the core.
+
+## Silence counts in the uplink's own time
+
+A profile of 1,200 ranks gave the uplink 0.2% of the core. After the 2 s, all ranks opened connections of their own. And each retry compressed its block again in the caller's thread, although the session had kept the record.
+
+A rank now stays for as long as the uplink is runnable, and has had under 200 ms of CPU in that silence. So one that is stopped or spins is still left. A retry only takes the digest. These are two runs each, on a shared machine:
+
+| 1,200 ranks | Slowest answer | The whole test |
+|---|---|---|
+| Waiting up to 2 s | 6.3, 6.9 s | |
+| Waiting by its CPU time | 4.3, 3.6 s | 18, 59 s |
+| And no compressing for a retry, in a trial version | 2.6, 4.8 s, with no IN_DOUBT | 16, 19 s |
+
+Compressing those blocks once takes the core about 3 s, so 1,200 ranks still miss the 2 s. The `SilentUplink` tests guard the waiting. No test guards the retry.
