@@ -1,6 +1,7 @@
 #include "common/usage/account.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace tp {
 namespace {
@@ -65,6 +66,25 @@ TEST(Allowances, ManyHelpersTogetherStopAtTheQuotaWithoutAMeasurement) {
   EXPECT_GE(taken, kQuota);
   EXPECT_LE(taken, kQuota + 2 * kPiece * helpers.size());
   EXPECT_LE(reports, 2 * std::bit_width(kQuota / kPiece / helpers.size()) * helpers.size());
+}
+
+// An open bug: see docs/known-issues.md.
+TEST(Allowances, HelpersTogetherStopAtTheQuotaWhileTheAccountantIsSilent) {
+  constexpr uint64_t kQuota = 3000;
+  constexpr uint64_t kPiece = 100;
+  Account account;
+  account.quota_bytes = kQuota;
+  account.helpers = 5;
+  uint64_t taken = 0;
+  for (size_t i = 1; i < account.helpers; ++i) {
+    Allowances helper;
+    helper.note_answer("ann", {}, account.answer(i, {}, kThen));
+    for (uint64_t offered = 0; offered < 2 * kQuota && helper.check_quota("ann"); offered += kPiece) {
+      helper.note_taken("ann", kPiece);
+      taken += kPiece;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, kQuota + 2 * kPiece * account.helpers), "taken");
 }
 
 }  // namespace
