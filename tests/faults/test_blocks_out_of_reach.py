@@ -71,3 +71,18 @@ def test_a_block_that_has_moved_on_is_found(site, holders, refuge):
         await_bearing(site)
         if refuge == "store":
             wait_until(lambda: any(site.store.glob("jet/**/*.pack")), 60, "the block to be stored")
+
+
+def test_a_store_that_does_not_answer_is_not_taken_to_lack_a_block(site, holders):
+    pause(site, holders[:1])
+    wait_until(lambda: any(site.store.glob("jet/**/*.pack")), 60, "the block to be stored")
+    site.break_store(Call.ANY_FILE, error=errno.EIO)
+    pause(site, holders[1:])
+
+    def is_left_open():
+        status = site.status()
+        assert not any("out of reach" in alert for alert in status["alerts"])
+        return "the store cannot be read" in status["bears"]["cause"]
+    wait_until(is_left_open, 60, "the search to end")
+    site.mend_files()
+    await_bearing(site)

@@ -20,14 +20,18 @@ bool has_lost_two_lives(const Directory& directory) {
 // What cannot be read now is tried again by the next search.
 PacksRead read_further_packs(Store& store, const StepName& step, PacksRead read) {
   const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(step.run, step.step));
+  read.is_whole = files || files.error().code == Code::kNotFound;
   for (const StoreEntry& file : files.value_or(std::vector<StoreEntry>())) {
     if (!file.is_file_ending(layout::kPackSuffix) || read.names.contains(file.name)) continue;
     const auto index = read_pack_index(store, layout::step_file(step.run, step.step, file.name));
+    if (!index && index.error().code != Code::kCorrupt) read.is_whole = false;
     if (!index) continue;
     read.names.insert(file.name);
     for (const PackEntry& entry : *index) read.records.insert({entry.header.slot, entry.header.digest});
   }
-  read.is_published = has_file(store, layout::manifest(step.run, step.step)).value_or(false);
+  const Result<bool> is_published = has_file(store, layout::manifest(step.run, step.step));
+  read.is_published = is_published.value_or(false);
+  read.is_whole = read.is_whole && is_published.has_value();
   return read;
 }
 
@@ -62,8 +66,8 @@ size_t BlockSearch::sought() const {
 }
 
 void BlockSearch::refresh(std::function<void()> then) {
-  if (!is_searching_ &&
-      (missing_ > 0 || (std::exchange(has_changed_, false) && has_lost_two_lives(node_.directory)))) {
+  if (!is_searching_ && (missing_ + unchecked_ > 0 ||
+                         (std::exchange(has_changed_, false) && has_lost_two_lives(node_.directory)))) {
     is_searching_ = true;
     scope_.spawn(search());
   }
@@ -81,7 +85,8 @@ Task<> BlockSearch::search() {
   co_await read_ledgers();
   if (!sought_.empty()) co_await ask_helpers();
   co_await look_in_store();
-  missing_ = sought();
+  missing_ = unchecked_ = 0;
+  for (const auto& [step, keys] : sought_) (stored_.at(step).is_whole ? missing_ : unchecked_) += keys.size();
   sought_.clear();
   is_searching_ = false;
   searched_.notify();

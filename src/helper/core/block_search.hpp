@@ -20,6 +20,7 @@ struct ListHeld {
 
 // What has been read of a step's folder.
 struct PacksRead {
+  bool is_whole = false;  // The store answered every question, so it lacks what is not here.
   bool is_published = false;
   std::set<std::string> names;
   std::set<RecordKey> records;
@@ -35,6 +36,8 @@ class BlockSearch {
 
   [[nodiscard]] size_t missing() const { return missing_; }  // After the last whole search.
   [[nodiscard]] size_t sought() const;                       // By the one that is under way.
+  // On no helper, but perhaps in the store, which could not be read.
+  [[nodiscard]] size_t unchecked() const { return unchecked_; }
 
  private:
   [[nodiscard]] std::vector<RecordKey> held_of(const StepName& step) const;
@@ -51,6 +54,7 @@ class BlockSearch {
   BlocksByStep sought_;
   std::map<StepName, PacksRead> stored_;
   size_t missing_ = 0;
+  size_t unchecked_ = 0;
   bool has_changed_ = true;
   bool is_searching_ = false;
   Signal searched_{node_.loop};

@@ -99,6 +99,7 @@ class Helper::Parts {
                      {"records_bear", depot_.bears()},
                      {"blocks_missing", search_.missing()},
                      {"blocks_sought", search_.sought()},
+                     {"blocks_unchecked", search_.unchecked()},
                      {"cached_bytes", depot_.cached_bytes()},
                      {"staging_full", depot_.full()},
                      {"store_failing", depot_.store_failing()},

@@ -66,6 +66,8 @@ Bearing bearing_of(const PoolStatus& pool, const HelperReports& reports) {
   Bearing bearing{pool.failures, pool.failures, pool.failures};
   if (has_any(reports, "blocks_missing"))
     lower(bearing, 0, 0, "saved blocks were found neither on a helper that answers nor in the store");
+  if (has_any(reports, "blocks_unchecked"))
+    lower(bearing, 0, 0, "the store cannot be read, to see that it has the blocks of helpers that have gone");
   if (has_any(reports, "blocks_sought"))
     lower(bearing, 0, 0, "saved blocks of helpers that have gone are still being looked for");
   const size_t needed = quorum_to_bear(pool.failures);
