@@ -126,6 +126,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [`up` restarts helpers to give them new options](options-of-a-running-pool.md)
 - [Sizing the pool from its load](autoscaling.md)
 - [Telling whether a pool is healthy](health.md)
+- [A budget for the search for blocks](budget-of-the-block-search.md)
 - [An operator's command asks in growing waves](asking-a-pool-in-waves.md)
 - [A run's totals in the metrics](run-totals.md)
 - [A pool's age](ageing.md)

@@ -25,6 +25,7 @@ class CountedJob {
   ~CountedJob();
 
   void send_step();
+  void skip_step() { ++steps_; }
   void finish();
 
   [[nodiscard]] const Declaration& declaration() const { return declaration_; }

@@ -1,6 +1,5 @@
 #include "helper/core/block_search.hpp"
 
-#include "common/store/results.hpp"
 #include "helper/hold/if_up.hpp"
 
 namespace tp {
@@ -8,6 +7,7 @@ namespace {
 
 constexpr Duration kReportWaitsForSearch = 150ms;  // Operators give a report half a second.
 constexpr Duration kListingPatience = 1s;
+constexpr size_t kStoreCallsOfASearch = 256;
 
 // Each block was saved on two helpers at least, and one that drains passes its records on.
 bool has_lost_two_lives(const Directory& directory) {
@@ -15,24 +15,6 @@ bool has_lost_two_lives(const Directory& directory) {
   for (const auto& [id, helper] : directory.helpers())
     lost += helper.former.size() + (if_up(directory, helper.identity.incarnation) == nullptr ? 1 : 0);
   return lost >= 2;
-}
-
-// What cannot be read now is tried again by the next search.
-PacksRead read_further_packs(Store& store, const StepName& step, PacksRead read) {
-  const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(step.run, step.step));
-  read.is_whole = files || files.error().code == Code::kNotFound;
-  for (const StoreEntry& file : files.value_or(std::vector<StoreEntry>())) {
-    if (!file.is_file_ending(layout::kPackSuffix) || read.names.contains(file.name)) continue;
-    const auto index = read_pack_index(store, layout::step_file(step.run, step.step, file.name));
-    if (!index && index.error().code != Code::kCorrupt) read.is_whole = false;
-    if (!index) continue;
-    read.names.insert(file.name);
-    for (const PackEntry& entry : *index) read.records.insert({entry.header.slot, entry.header.digest});
-  }
-  const Result<bool> is_published = has_file(store, layout::manifest(step.run, step.step));
-  read.is_published = is_published.value_or(false);
-  read.is_whole = read.is_whole && is_published.has_value();
-  return read;
 }
 
 }  // namespace
@@ -61,12 +43,12 @@ std::vector<RecordKey> BlockSearch::held_of(const StepName& step) const {
 
 size_t BlockSearch::sought() const {
   size_t count = 0;
-  for (const auto& [step, keys] : sought_) count += keys.size();
+  for (const auto& [step, blocks] : sought_) count += blocks.keys.size();
   return count;
 }
 
 void BlockSearch::refresh(std::function<void()> then) {
-  if (!is_searching_ && (missing_ + unchecked_ > 0 ||
+  if (!is_searching_ && (missing_ + unchecked_ + sought() > 0 ||
                          (std::exchange(has_changed_, false) && has_lost_two_lives(node_.directory)))) {
     is_searching_ = true;
     scope_.spawn(search());
@@ -85,9 +67,6 @@ Task<> BlockSearch::search() {
   co_await read_ledgers();
   if (!sought_.empty()) co_await ask_helpers();
   co_await look_in_store();
-  missing_ = unchecked_ = 0;
-  for (const auto& [step, keys] : sought_) (stored_.at(step).is_whole ? missing_ : unchecked_) += keys.size();
-  sought_.clear();
   is_searching_ = false;
   searched_.notify();
 }
@@ -101,24 +80,29 @@ Task<> BlockSearch::read_ledgers() {
     const std::vector<StepIndex> indexes = member->acceptor().steps_with_votes();
     for (const StepIndex index : indexes) {
       const StepName step{member->run(), index};
+      if (!stored_.contains(step)) sought_.erase(step);
       stored_.insert(known.extract(step));
       const PacksRead& stored = stored_[step];
       for (const Vote& vote : member->acceptor().votes_of(index)) {
         ++in_this_turn;
         const RecordKey key{vote.slot, vote.digest};
-        if (vote.holders.empty() || stored.is_published || stored.records.contains(key)) continue;
-        if (if_up(node_.directory, vote.holders.front()) == nullptr) sought_[step].insert(key);
+        if (vote.holders.empty() || stored.has(key)) continue;
+        if (if_up(node_.directory, vote.holders.front()) != nullptr) continue;
+        SoughtBlocks& blocks = sought_[step];
+        blocks.keys.insert(key);
+        blocks.holders.insert(vote.holders.begin(), vote.holders.end());
       }
       if (in_this_turn < Acceptor::kRegistersAtOnce) continue;
       in_this_turn = 0;
       co_await sleep(node_.loop, 1ms);
     }
   }
+  std::erase_if(sought_, [this](const auto& entry) { return !stored_.contains(entry.first); });
 }
 
 Task<> BlockSearch::ask_helpers() {
   ListHeld question;
-  for (const auto& [step, keys] : sought_) question.steps.push_back(step);
+  for (const auto& [step, blocks] : sought_) question.steps.push_back(step);
   const Inbox<Answer<ListHeld::Reply>> answers(node_.loop);
   size_t awaited = 0;
   for (const auto& [id, helper] : node_.directory.helpers()) {
@@ -130,19 +114,40 @@ Task<> BlockSearch::ask_helpers() {
     const Answer<ListHeld::Reply> answer = co_await answers;
     if (!answer.result || answer.result->size() != question.steps.size()) continue;
     for (size_t i = 0; i < question.steps.size(); ++i) {
-      for (const RecordKey& key : (*answer.result)[i]) sought_.at(question.steps[i]).erase(key);
+      for (const RecordKey& key : (*answer.result)[i]) sought_.at(question.steps[i]).keys.erase(key);
     }
   }
 }
 
-Task<> BlockSearch::look_in_store() {
-  for (auto& [step, keys] : sought_) {
-    if (keys.empty()) continue;
-    PacksRead& stored = stored_.at(step);
-    stored = co_await node_.in_store(Lane::kBulk, read_further_packs, step, stored);
-    std::erase_if(keys,
-                  [&](const RecordKey& key) { return stored.is_published || stored.records.contains(key); });
+// One that lacked blocks comes first, so that its alert does not come and go.
+std::vector<StepName> BlockSearch::steps_to_look_at() const {
+  std::vector<StepName> steps;
+  for (const auto& [step, blocks] : sought_) {
+    const bool lacked_some = stored_.at(step).outcome == PacksRead::Outcome::kLacksSome;
+    if (!blocks.keys.empty()) steps.insert(lacked_some ? steps.begin() : steps.end(), step);
   }
+  return steps;
+}
+
+// It ends at the first step that lacks a block or cannot be read, since the pool then bears no failure.
+Task<> BlockSearch::look_in_store() {
+  size_t calls_left = kStoreCallsOfASearch;
+  size_t missing = 0;
+  size_t unchecked = 0;
+  const std::vector<StepName> steps = steps_to_look_at();
+  for (const StepName& step : steps) {
+    if (calls_left < kLeastCallsForAStep || missing + unchecked > 0) break;
+    SoughtBlocks& blocks = sought_.at(step);
+    PacksRead& stored = stored_.at(step);
+    stored = co_await node_.in_store(Lane::kBulk, read_further_packs, step, blocks, stored, calls_left);
+    calls_left -= stored.calls;
+    std::erase_if(blocks.keys, [&](const RecordKey& key) { return stored.has(key); });
+    if (stored.outcome == PacksRead::Outcome::kLacksSome) missing = blocks.keys.size();
+    if (stored.outcome == PacksRead::Outcome::kUnreadable) unchecked = blocks.keys.size();
+  }
+  missing_ = missing;
+  unchecked_ = unchecked;
+  if (missing + unchecked > 0) sought_.clear();
 }
 
 }  // namespace tp

@@ -3,12 +3,11 @@
 // store.
 #pragma once
 
+#include "helper/core/pack_search.hpp"
 #include "helper/hold/holdings.hpp"
 #include "helper/ledger/members.hpp"
 
 namespace tp {
-
-using BlocksByStep = std::map<StepName, std::set<RecordKey>>;
 
 // The records of these steps that the helper has, or can rebuild.
 struct ListHeld {
@@ -18,24 +17,16 @@ struct ListHeld {
   MSGPACK_DEFINE(steps)
 };
 
-// What has been read of a step's folder.
-struct PacksRead {
-  bool is_whole = false;  // The store answered every question, so it lacks what is not here.
-  bool is_published = false;
-  std::set<std::string> names;
-  std::set<RecordKey> records;
-};
-
 class BlockSearch {
  public:
   BlockSearch(Node& node, const Members& members, const Holdings& holdings, const Stripes& stripes);
 
-  // Searches if the pool has changed, or blocks are missing. Calls `then` once that is done, or has taken a
-  // moment. So a pool that nobody asks does no such work.
+  // Searches if the pool has changed, or the last search did not find all. Calls `then` once that is done, or
+  // has taken a moment. So a pool that nobody asks does no such work.
   void refresh(std::function<void()> then);
 
-  [[nodiscard]] size_t missing() const { return missing_; }  // After the last whole search.
-  [[nodiscard]] size_t sought() const;                       // By the one that is under way.
+  [[nodiscard]] size_t missing() const { return missing_; }  // In the first step that lacks any.
+  [[nodiscard]] size_t sought() const;  // By the search that is under way, or left to the next.
   // On no helper, but perhaps in the store, which could not be read.
   [[nodiscard]] size_t unchecked() const { return unchecked_; }
 
@@ -45,13 +36,14 @@ class BlockSearch {
   Task<> search();
   Task<> read_ledgers();
   Task<> ask_helpers();
+  [[nodiscard]] std::vector<StepName> steps_to_look_at() const;
   Task<> look_in_store();
 
   Node& node_;
   const Members& members_;
   const Holdings& holdings_;
   const Stripes& stripes_;
-  BlocksByStep sought_;
+  std::map<StepName, SoughtBlocks> sought_;
   std::map<StepName, PacksRead> stored_;
   size_t missing_ = 0;
   size_t unchecked_ = 0;

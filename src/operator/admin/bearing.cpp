@@ -69,7 +69,7 @@ Bearing bearing_of(const PoolStatus& pool, const HelperReports& reports) {
   if (has_any(reports, "blocks_unchecked"))
     lower(bearing, 0, 0, "the store cannot be read, to see that it has the blocks of helpers that have gone");
   if (has_any(reports, "blocks_sought"))
-    lower(bearing, 0, 0, "saved blocks of helpers that have gone are still being looked for");
+    lower(bearing, 0, 0, "saved blocks of helpers that have gone are still being looked for, so ask again");
   const size_t needed = quorum_to_bear(pool.failures);
   const size_t domains = domain_sizes(usable).size();
   lower(bearing, beyond(usable.size(), needed), beyond(domains, needed),
