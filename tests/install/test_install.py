@@ -86,16 +86,29 @@ def test_pkg_config(prefix, shared_pool, tmp_path):
     assert "u" in published(shared_pool, "fortran", 10)
 
 
-def test_debian_package(main_job, tmp_path):
-    run_program("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", tmp_path, cwd=tmp_path)
-    package, = tmp_path.glob("tidepool_*.deb")
+@pytest.fixture(scope="module")
+def package(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("package")
+    run_program("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", folder, cwd=folder)
+    [file] = folder.glob("tidepool_*.deb")
+    yield file
+    shutil.rmtree(folder)
+
+
+def test_debian_package(package, main_job, tmp_path):
     depends = run_program("dpkg-deb", "--field", package, "Depends").stdout
     assert all(name in depends for name in ("libzstd1", "libhwy1", "libsodium23", "python3-numpy")), depends
     run_program("dpkg-deb", "--extract", package, tmp_path / "root")
     [library] = (tmp_path / "root").rglob("libtidepool.so.?")
     assert os.access(library.with_name("tidepool-uplink"), os.X_OK)
-    assert library.with_name("libtidepool_adios2.so").is_file()
     main_job(tmp_path / "root/usr")
+
+
+def test_debian_package_has_the_adios2_engine(package, tmp_path):
+    conda.environment("adios2")  # Without it, the engine is not built.
+    run_program("dpkg-deb", "--extract", package, tmp_path / "root")
+    [library] = (tmp_path / "root").rglob("libtidepool.so.?")
+    assert library.with_name("libtidepool_adios2.so").is_file()
 
 
 @pytest.mark.parametrize("scheme", ["", "git+file://"], ids=["checkout", "git-url"])
