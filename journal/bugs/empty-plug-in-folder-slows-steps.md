@@ -7,3 +7,6 @@
 **Fix.** That change stays, since without it one helper's bad mount marked a sound plug-in as failed for good. But the time went into the pauses between the attempts, so once a step has needed all four, the run's next one makes them at once.
 
 **Test.** `test_an_empty_plugin_folder_makes_only_the_first_step_wait`.
+It first allowed each helper to put off three steps, and failed once on two busy cores, where steps 1 to 5 took 50 ms each. If a backup makes the first step's last attempt, only it learns to skip the pauses.
+The first member then still tries later steps once and logs a warning, while the backup publishes them. Pausing the first member for a second during step 0 showed that in three trials of three, with no later step taking over 0.4 s.
+The test now requires that no step but the first is put off by all three helpers. Without the fix, all six are.

@@ -124,5 +124,8 @@ def test_an_empty_plugin_folder_makes_only_the_first_step_wait(make_pool, tmp_pa
             sim.put(step, "u", 0, (0,), np.zeros(4, "float32"))
             result = tidepool.results(pool.store)["jet"].wait(step, timeout=60)
             assert "is not installed" in result.analysis["u"]["plugins"]["profile"]["error"]
-    for log in pool.dir.glob("logs/h*.log"):
-        assert len(set(re.findall(r"step (\d+) of \S+ cannot be published", log.read_text()))) <= 3
+    # A step waits only if no helper sees it through. One may leave it to another, who publishes it at once.
+    put_off = [set(re.findall(r"step (\d+) of \S+ cannot be published", log.read_text()))
+               for log in pool.dir.glob("logs/h*.log")]
+    assert len(put_off) == 3 and "0" in set.union(*put_off)
+    assert set.intersection(*put_off) <= {"0"}
