@@ -158,5 +158,6 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Scale before the uplink](scale-with-turns.md). **Superseded** by [send-path](send-path.md).
 - [A second check against the promises](second-check.md)
 - [The last check against the promises](final-check.md)
+- [A check of whole steps, two failures, quotas and ADIOS2](third-check.md)
 - [The code against what it relies on](dependency-check.md)
 - [Reading the project as a newcomer](newcomer-check.md)
