@@ -63,6 +63,16 @@ TEST(Counts, AHelperAsksAboutAUserNoMoreOftenWithMoreRuns) {
   EXPECT_LE(many.of<ReportUsers>().requests, few.of<ReportUsers>().requests * 3 / 2);
 }
 
+TEST(Counts, AHelperAsksAboutAUserAtMostTwiceInAPhaseWhateverThePoolAndItsRuns) {
+  for (const auto& [helpers, runs] : {std::pair<size_t, size_t>{16, 2}, {16, 20}, {160, 20}}) {
+    const CostsOfJobs costs = costs_of(helpers, {runs, JobShape()});
+    for (const Costs* phase : {&costs.launch, &costs.step, &costs.rest, &costs.finish}) {
+      EXPECT_LE(phase->of<ReportUsers>().requests, 2 * helpers) << runs << " runs";
+      EXPECT_LE(phase->of<ReportUsers>().bytes, 128 * helpers) << runs << " runs";
+    }
+  }
+}
+
 TEST(Counts, MoreRanksAskNoMoreOfTheStore) {
   const CostsOfJobs small = costs_of(16, {{.ranks = 200, .start_spread = 2s}});
   const CostsOfJobs large = costs_of(16, {{.ranks = 2000, .start_spread = 2s}});
