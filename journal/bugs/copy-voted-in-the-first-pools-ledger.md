@@ -14,3 +14,4 @@ So a send was still SAVED while the copies of the members were starting. It was 
 **What is left.** Until the copied leases end, the copy's view has those helpers of the first pool that it has not replaced, and a rank may send through them, as it could with the first pool's file. SAVED then needs a holder that answers the first pool.
 
 **Tests.** Three in `tests/cli/test_pool_identity.py` hold the window open: by pausing the copy's etcd, by hanging its members' start, and with a backup. Each got SAVED before its fix.
+A fourth shows what is left, and is expected to fail. It puts the first pool's leased keys back in the copy's etcd with no lease, so the window stays open however slowly the copy starts.

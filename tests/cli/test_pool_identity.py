@@ -174,6 +174,26 @@ def test_a_copy_saves_no_block_while_the_copies_of_the_members_are_starting(make
     assert_published(tmp_path / "store", [0, 1])
 
 
+class SavedElsewhere(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=SavedElsewhere, reason="the first pool's helpers seem to be active")
+def test_a_copy_passes_no_block_to_the_first_pool_while_the_copied_leases_last(tmp_path):
+    with (contextlib.closing(Cluster(tmp_path / "first")) as first,
+          contextlib.closing(Cluster(tmp_path / "second", copy_of=first)) as second):
+        first.start("s1", "a", "b")
+        save(open_run(first.file, run="r"), 0, [0, 1])
+        second.restore_etcd(first.back_up())
+        for row in first.etcd.call("kv/range", {"key": "AA==", "range_end": "AA=="})["kvs"]:  # All keys.
+            if "lease" in row:  # Without it, the key lasts however slowly the copy starts.
+                second.etcd.call("kv/put", {"key": row["key"], "value": row["value"]})
+        second.start("s2")
+        rival = open_run(second.file, run="r")
+        if any(send_other_values(rival, 1) == tidepool.Outcome.SAVED for _ in range(20)):
+            raise SavedElsewhere
+
+
 def test_a_pool_on_a_copy_of_etcd_saves_no_block(tmp_path):
     """It has the first pool's name, and never replaces the members that its etcd lists."""
     with (contextlib.closing(Cluster(tmp_path / "first")) as first,
