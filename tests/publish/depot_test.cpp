@@ -147,6 +147,24 @@ TEST_F(Holding, AStrayIsWrittenThoughADrainerHasNamedItsHeirs) {
   EXPECT_THAT(packs(), ElementsAre(1));
 }
 
+TEST_F(Holding, AHolderOfACopyAndAParityDoesNotTellItselfOfARepair) {
+  stage(0, 1);
+  const RecordVersion version = version_of(writer.record(0, 0, 1).header);
+  first.node.rpc.call(first.node.peers.link(first.node.self.address),
+                      StillHolding{first.node.self.id, both[0], {{step, version}}, false, {0}}, {},
+                      [](const Result<StillHolding::Reply>& answer) { EXPECT_TRUE(answer); });
+  world.scheduler.run_for(50ms);
+  size_t notices = 0;
+  world.fabric.on_request.emplace_back([&](const auto& /*from*/, const auto* /*to*/, const Frame& request) {
+    notices += request.type == GivenUp::kType ? 1 : 0;
+  });
+  second.node.rpc.tell(second.node.peers.link(first.node.self.address),
+                       GivenUp{step, {version}, both[1], both});
+  world.scheduler.run_for(50ms);
+  world.fabric.on_request.pop_back();
+  EXPECT_EQ(notices, 1);
+}
+
 TEST_F(Holding, AStrayOfAPublishedStepGoesWithoutAWrite) {
   hold(first, 0, 4);
   ASSERT_TRUE(world.files.put(layout::manifest(step.run, step.step), {}));

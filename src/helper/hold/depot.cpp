@@ -238,7 +238,8 @@ void Depot::on_given_up(const GivenUp& notice, const Caller& /*caller*/) {
     if (held->packer == notice.from) held->packer = heirs.empty() ? Incarnation{} : heirs.front();
     records.push_back(held);
     for (const auto& [holder, row] : held->parities) {
-      if (const HelperEntry* helper = is_repair ? node_.directory.helper(holder) : nullptr)
+      if (!is_repair || holder == node_.self.incarnation) continue;
+      if (const HelperEntry* helper = node_.directory.helper(holder))
         of_parity[helper->identity.address].push_back(version);
     }
   }
