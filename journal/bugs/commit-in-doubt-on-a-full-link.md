@@ -15,4 +15,5 @@ Only then did the link's queue overflow. No helper answered any of 26 copies of 
 Putting off every commit that is staged after 0.5 s would only give it 1.9 s of a jam that lasts longer, and costs each rank that changes its bytes an attempt. A real fix is for private uplinks to begin with parts of 4 KiB,
 which would slow every first block on a sound link. Neither was tried. A shared uplink, which is the default, has one window for the machine and does not overfill the link.
 
-**Test.** `simulate --wide-private --first 20` shows it at 78e7255. A later change to commits drew the seeds anew, and the first 520 then passed. It had been seen once, so that is no evidence of a fix. CI fails if one of its 120 shows it again.
+**Test.** `simulate --wide-private --first 20` shows it at 78e7255. A later change to commits drew the seeds anew, and the first 520 then passed. That was no fix: at 81d3f0b seed 44 shows the same, with a commit that left 0.06 s before the drain
+and 20 copies of it unanswered. CI expects that seed to fail, and fails if another of its 120 does.
