@@ -47,3 +47,39 @@ The disk wrote 1.3 to 3.7 GB/s, and one program's CPU per GB varied threefold. T
 | `neighbour`, added stall in s | | | 0.50, 0.65, 0.25 |
 
 The other block shapes, the calls, the capped links, UCX and inline ADIOS2 were not timed again, so their figures have left the manual.
+
+## 0.3.0 against 0.2.0
+
+These ran on three fresh VMs of 32 cores, alternately, with the older commit first.
+
+### Peak is slower
+
+| Pairs 1 to 3, and 4 to 6 on another VM | cbc8131 | 81d3f0b, and then e5ea1d4 |
+|---|---|---|
+| GB/s | 6.38, 4.63, 4.49; 6.62, 5.68, 4.88 | 4.80, 4.45, 4.68; 4.34, 4.88, 4.40 |
+| GB per service CPU-s | 2.18, 1.92, 2.20; 2.27, 2.36, 2.31 | 1.87, 1.78, 1.99; 1.65, 1.91, 1.92 |
+| Ranks' and uplinks' CPU-s per GB | 1.52, 1.60, 1.42; 1.48, 1.32, 1.34 | 2.14, 2.17, 1.80; 2.32, 1.93, 2.09 |
+| Worst lag in s | 0.82, 1.83, 2.60; 0.47, 1.67, 1.79 | 0.49, 0.41, 0.48; 0.57, 0.48, 0.55 |
+
+The first pair on each VM gave cbc8131 the fresh disk. The other four have 0.86 to 1.04 of its rate. The lag is mended, but both sides spend more CPU.
+The ranks' part matches [what shrinking costs](shrinking-while-waiting.md#what-it-costs) where waits are too short for it to gain. The service's part was not profiled.
+
+In `burst` the senders spent 5.0 to 6.6 CPU-s a GB against 1.2 to 1.5. Between bursts the generator shrinks every block ahead, so that is not a real rank's cost.
+
+### The swings
+
+`tools/swings.py --sizes 64 256 64` saved all 560,000 blocks in both runs, with none in doubt.
+
+| Worst stall in s | 64 helpers | To 256 | One killed | One paused | To 64 | Steady | Steady, the last |
+|---|---|---|---|---|---|---|---|
+| 81d3f0b | 1.13 | 1.69 | 1.63 | 1.75 | 2.00 | 1.96 | 3.73 |
+| e5ea1d4 | 1.23 | 1.70 | 1.70 | 1.63 | 1.73 | 1.75 | 2.95 |
+
+The last step has no fault, yet was the slowest both times. The first run failed for it, as it is over 2 s longer than the first step. Our guess of a noisy host was wrong:
+in the second run the VM's cores were nearly 90% busy for two seconds of that step, with at most 1% stolen. The cause is not known.
+
+### Figures that depend on the machine
+
+- `many-fields` stalled for 1.27 s and took 16 µs of a rank for an array, where b534ada had taken 12 on another day. We suspected the smaller buffer of c24e32b. Timed in turn, b534ada stalled for 1.23 to 1.30 s,
+  and e5ea1d4 for 1.07 to 1.14. Without c24e32b it took 0.91 to 0.97 s, but 22 to 23 µs an array in all processes against 18 to 21. It stays, since it keeps large calls within `buffer_bytes`.
+- In `cpu` a rank took [0.34 to 0.39 CPU-s a GB](raw-path.md#the-cpu-of-a-raw-gb) on six cores of another machine, and twice that here. Its share of cbc8131's is about 0.85 on both.
