@@ -1,7 +1,6 @@
 #include "common/usage/account.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace tp {
 namespace {
@@ -68,7 +67,6 @@ TEST(Allowances, ManyHelpersTogetherStopAtTheQuotaWithoutAMeasurement) {
   EXPECT_LE(reports, 2 * std::bit_width(kQuota / kPiece / helpers.size()) * helpers.size());
 }
 
-// An open bug: see docs/known-issues.md.
 TEST(Allowances, HelpersTogetherStopAtTheQuotaWhileTheAccountantIsSilent) {
   constexpr uint64_t kQuota = 3000;
   constexpr uint64_t kPiece = 100;
@@ -84,7 +82,19 @@ TEST(Allowances, HelpersTogetherStopAtTheQuotaWhileTheAccountantIsSilent) {
       taken += kPiece;
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, kQuota + 2 * kPiece * account.helpers), "taken");
+  EXPECT_LE(taken, kQuota + 2 * kPiece * account.helpers);
+  EXPECT_GE(taken, kQuota / 2);
+}
+
+TEST(Allowances, AHelperGoesBeyondItsPartOnlyWhileTheStoreTellsNothing) {
+  Allowances helper;
+  helper.note_answer("ann", {}, {.quota_bytes = 3000, .part_bytes = 600});
+  helper.note_taken("ann", 700);
+  EXPECT_FALSE(helper.check_quota("ann"));
+  helper.note_uncounted("ann");
+  EXPECT_TRUE(helper.check_quota("ann"));
+  helper.note_taken("ann", 2300);
+  EXPECT_FALSE(helper.check_quota("ann"));
 }
 
 }  // namespace

@@ -23,19 +23,22 @@ void Account::note_stored(uint64_t bytes, Instant now) {
   expected_ = std::min(std::max(expected_, before) - (before - kept), bytes + held);
 }
 
-// What all helpers may take unasked never adds up to more than is left.
+// What all helpers may take unasked never adds up to more than is left of the quota. Each reports at two
+// thirds of its part, so that it has the next in time.
 Allowance Account::answer(uint64_t helper, const UserReport& report, Instant now) {
   Reporter& reporter = reporters_[helper];
   expected_ += report.taken_bytes;
   promised_bytes_ -= reporter.promised_bytes;
   const uint64_t used = used_bytes();
-  uint64_t left = space ? space->free_bytes : UINT64_MAX;
-  if (quota_bytes) left = std::min(left, *quota_bytes - std::min(*quota_bytes, used));
-  left -= std::min(left, promised_bytes_);
-  reporter = {now, report.held_bytes, left / (2 * std::max<size_t>(helpers, 1))};
+  const uint64_t parts = std::max<size_t>(helpers, 1);
+  const uint64_t part =
+      quota_bytes ? (*quota_bytes - std::min(*quota_bytes, used + promised_bytes_)) / parts : UINT64_MAX;
+  const uint64_t report_after = std::min(part, space ? space->free_bytes / parts : UINT64_MAX) / 3 * 2;
+  reporter = {now, report.held_bytes, quota_bytes ? part : 0};
   promised_bytes_ += reporter.promised_bytes;
-  return {used, quota_bytes, leaves_free(), reporter.promised_bytes,
-          is_tight(space) ? last_part_of(space->total_bytes) : 0};
+  return {
+      used, quota_bytes, leaves_free(), report_after, is_tight(space) ? last_part_of(space->total_bytes) : 0,
+      part};
 }
 
 // For when the user has taken all that they may. Their own writes and deletions do not change that, so no
@@ -76,12 +79,20 @@ void Allowances::note_answer(const std::string& user, const UserReport& reported
   known.allowance = allowance;
 }
 
+void Allowances::note_uncounted(const std::string& user) {
+  if (std::optional<Allowance>& allowance = users_[user].allowance) allowance->part_bytes = UINT64_MAX;
+}
+
 Result<> Allowances::check_quota(const std::string& user) const {
   const auto known = users_.find(user);
   if (known == users_.end() || !known->second.allowance) return {};
   const Allowance& allowance = *known->second.allowance;
-  if (allowance.used_bytes + known->second.taken_bytes < allowance.quota_bytes.value_or(UINT64_MAX))
-    return {};
+  if (!allowance.quota_bytes) return {};
+  const uint64_t taken = known->second.taken_bytes;
+  if (allowance.used_bytes + taken < *allowance.quota_bytes) {
+    if (taken <= allowance.part_bytes) return {};
+    return fail(Code::kNoSpace, "the pool is counting what is left of the quota of user '{}'", user);
+  }
   return fail(Code::kNoSpace,
               "user '{}' is over the quota of {} in the store: delete results, or ask for more", user,
               size_text(*allowance.quota_bytes));

@@ -33,8 +33,9 @@ struct Allowance {
   std::optional<uint64_t> quota_bytes;
   uint64_t leaves_free_bytes = 0;  // On each shard.
   uint64_t report_after_bytes = UINT64_MAX;
-  uint64_t last_part_bytes = 0;  // Of each shard, once the store is tight.
-  MSGPACK_DEFINE(used_bytes, quota_bytes, leaves_free_bytes, report_after_bytes, last_part_bytes)
+  uint64_t last_part_bytes = 0;      // Of each shard, once the store is tight.
+  uint64_t part_bytes = UINT64_MAX;  // Of what is left of the quota, for this helper until it hears again.
+  MSGPACK_DEFINE(used_bytes, quota_bytes, leaves_free_bytes, report_after_bytes, last_part_bytes, part_bytes)
 };
 
 // The accountant's. Between two measurements it goes by what helpers have taken.
@@ -54,7 +55,7 @@ class Account {
   struct Reporter {
     Instant heard;
     uint64_t held_bytes = 0;
-    uint64_t promised_bytes = 0;  // What it may take before it reports again.
+    uint64_t promised_bytes = 0;  // Of the quota.
   };
 
   [[nodiscard]] uint64_t leaves_free() const;
@@ -76,9 +77,11 @@ class Allowances {
   [[nodiscard]] std::map<std::string, UserReport> reports(const std::map<std::string, uint64_t>& held,
                                                           Instant now) const;
   void note_answer(const std::string& user, const UserReport& reported, const Allowance& allowance);
+  // The accountant answers, but the store has told it nothing of the user. No send waits for the store.
+  void note_uncounted(const std::string& user);
 
   [[nodiscard]] bool has_met(const std::string& user) const { return users_.contains(user); }
-  // kNoSpace if the user is over their quota.
+  // kNoSpace if the user is over their quota, or over this helper's part of it.
   [[nodiscard]] Result<> check_quota(const std::string& user) const;
   // Of the store. Nothing if that is not known yet.
   [[nodiscard]] std::optional<uint64_t> leaves_free(const std::string& user) const;

@@ -43,8 +43,11 @@ Task<> UserReports::keep_reporting(HeldByUser held_by_user) {
     node_.ask(to.address, report, 2 * ReportUsers::kAnsweredBy, answers);
     const Answer<ReportUsers::Reply> answer = co_await answers;
     if (answer.result) {
-      for (const auto& [user, allowance] : *answer.result)
-        allowances_.note_answer(user, report.users[user], allowance);
+      for (const auto& [user, figures] : report.users) {
+        const auto allowance = answer.result->find(user);
+        allowance == answer.result->end() ? allowances_.note_uncounted(user)
+                                          : allowances_.note_answer(user, figures, allowance->second);
+      }
     } else {
       node_.count("accountant_failed");
       if (shunned_until_.emplace(to.incarnation, began + kLongestRest).second) report_due_.ring();

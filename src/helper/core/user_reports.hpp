@@ -1,5 +1,5 @@
 // Reports to the pool's accountant what this helper takes of each user, and keeps their allowances up to
-// date. No send waits for it.
+// date. A send waits for it only beyond this helper's part of a quota.
 #pragma once
 
 #include "helper/node/node.hpp"
