@@ -9,6 +9,13 @@ namespace {
 constexpr uint64_t kWordBits = 64;
 constexpr uint64_t kBitsInARank = 4 * kWordBits;
 
+// std::popcount is a call into the compiler's library, unless the build is for certain processors.
+constexpr uint64_t ones_in(uint64_t word) {
+  word -= word >> 1U & 0x5555555555555555;
+  word = (word & 0x3333333333333333) + (word >> 2U & 0x3333333333333333);
+  return ((word + (word >> 4U)) & 0x0f0f0f0f0f0f0f0f) * 0x0101010101010101 >> 56U;
+}
+
 }  // namespace
 
 CellMask::CellMask(size_t first_axis, std::span<const uint64_t> lengths, const uint8_t* bits)
@@ -39,9 +46,7 @@ uint64_t CellMask::bits_between(uint64_t place, uint64_t end) const {
 
 uint64_t CellMask::count_between(uint64_t place, uint64_t end) const {
   uint64_t count = 0;
-  for (; place < end; place += kWordBits) {
-    if (const uint64_t word = bits_between(place, end); word != 0) count += std::popcount(word);
-  }
+  for (; place < end; place += kWordBits) count += ones_in(bits_between(place, end));
   return count;
 }
 
@@ -60,14 +65,19 @@ bool CellMask::for_each_in(const Box& box, Visit visit) const {
   }
   const Box own = Box::of(first, lengths);
   const Box both = intersect(own, domain_);
+  Box first_rows = both;
+  first_rows.extent[1] = 1;
   bool going_on = true;
-  for_each_row(both, [&](const Point& row) {
-    if (!going_on) return;
-    const uint64_t start = domain_.position_of(row);
-    const uint64_t position = own.position_of(row);
-    for (uint64_t done = 0; going_on && done < both.extent[2]; done += kWordBits) {
-      const uint64_t bits = bits_between(start + done, start + both.extent[2]);
-      going_on = bits == 0 || visit(bits, (position + done) * pitch, start + done);
+  for_each_row(first_rows, [&](const Point& corner) {
+    uint64_t start = domain_.position_of(corner);
+    uint64_t position = own.position_of(corner);
+    for (uint64_t row = 0; going_on && row < both.extent[1]; ++row) {
+      for (uint64_t done = 0; going_on && done < both.extent[2]; done += kWordBits) {
+        const uint64_t bits = bits_between(start + done, start + both.extent[2]);
+        going_on = bits == 0 || visit(bits, (position + done) * pitch, start + done);
+      }
+      start += domain_.extent[2];
+      position += own.extent[2];
     }
   });
   return going_on;
@@ -80,7 +90,7 @@ bool CellMask::meets(const Box& box) const {
 uint64_t CellMask::count_in(const Box& box) const {
   uint64_t count = 0;
   for_each_in(box, [&](uint64_t bits, uint64_t, uint64_t) {
-    count += std::popcount(bits);
+    count += ones_in(bits);
     return true;
   });
   return count;
@@ -88,6 +98,7 @@ uint64_t CellMask::count_in(const Box& box) const {
 
 std::vector<CellMask::Stretch> CellMask::stretches_in(const Box& box) const {
   std::vector<Stretch> stretches;
+  stretches.reserve(std::min(box.cells(), size_) / kWordBits);
   for_each_in(box, [&](uint64_t bits, uint64_t position, uint64_t place) {
     const uint64_t rank = ranks_[place / kBitsInARank] + count_between(place - place % kBitsInARank, place);
     stretches.push_back({bits, position, rank});

@@ -58,6 +58,8 @@ std::vector<ChunkRequest> spread_out(std::vector<ChunkRequest> requests, size_t 
   return spread;
 }
 
+uint64_t most_default_threads() { return std::min<uint64_t>(usable_cores(), kMaxDefaultThreads); }
+
 Point usual_chunk(const StoredField& field) {
   if (field.blocks.empty()) return kOnes;
   const Box& box = field.blocks[field.blocks.size() / 2].box;
@@ -67,13 +69,19 @@ Point usual_chunk(const StoredField& field) {
 
 class CellReader {
  public:
-  CellReader(Store& store, const StoredField& field, const Selection& cells, std::span<std::byte> values)
-      : store_(store), field_(field), cells_(cells), picker_(cells, usual_chunk(field)), values_(values) {}
+  CellReader(Store& store, const StoredField& field, const Selection& cells, std::span<std::byte> values,
+             size_t threads)
+      : store_(store),
+        field_(field),
+        cells_(cells),
+        picker_(cells, usual_chunk(field), threads > 0 ? threads : most_default_threads()),
+        values_(values),
+        threads_(threads) {}
 
-  Result<> read(size_t threads) {
+  Result<> read() {
     if (Result<> listed = list_chunks(); !listed) return listed;
     if (has_holes()) fill_cells(field_.spec.dtype, hole_value(field_.spec), values_);
-    return shares_faces(field_.spec) ? read_in_order() : read_side_by_side(threads);
+    return shares_faces(field_.spec) ? read_in_order() : read_side_by_side(threads_);
   }
 
  private:
@@ -95,7 +103,7 @@ class CellReader {
     if (shares_faces(field_.spec)) return true;
     uint64_t stored = 0;
     for (const StoredBlock& block : field_.blocks) stored += block.box.cells();
-    if (stored == field_.spec.domain().cells() && (!cells_.padded || cells_.fits(field_.spec.domain())))
+    if (stored == field_.spec.domain().cells() && (!cells_.padded || picker_.fits(field_.spec.domain())))
       return false;
     uint64_t covered = 0;
     for (const ChunkRead& read : chunks_) covered += picker_.count_in(read.chunk.box);
@@ -128,9 +136,7 @@ class CellReader {
     uint64_t raw_bytes = 0;
     for (ChunkRead& read : chunks_) raw_bytes += wanted.emplace_back(&read)->chunk.size;
     const size_t decoders =
-        threads > 0 ? threads
-                    : std::clamp<uint64_t>(raw_bytes / kBytesPerThread, 1,
-                                           std::min<uint64_t>(usable_cores(), kMaxDefaultThreads));
+        threads > 0 ? threads : std::clamp<uint64_t>(raw_bytes / kBytesPerThread, 1, most_default_threads());
     // Each decoder gets a few requests, so that they end at about the same time.
     const uint64_t share = decoders > 1 ? raw_bytes / decoders / 2 : raw_bytes;
     std::vector<ChunkRequest> requests = join_requests(
@@ -151,6 +157,7 @@ class CellReader {
   const Selection& cells_;
   Picker picker_;
   std::span<std::byte> values_;
+  size_t threads_;  // Zero for as many as are useful.
   std::map<uint32_t, std::string> keys_;
   std::vector<ChunkRead> chunks_;  // Those with a selected cell.
 };
@@ -182,7 +189,8 @@ double hole_value(const FieldSpec& field) {
 
 Result<> check_selection(const FieldSpec& field, const Selection& cells, size_t size_bytes) {
   const Box anywhere = Box::of({}, {INT32_MAX, INT32_MAX, INT64_MAX, INT64_MAX, INT64_MAX});
-  if (!cells.fits(cells.padded ? anywhere : field.domain())) return cells_outside(field, cells);
+  if (!(cells.padded ? cells.slices_fit(anywhere) : cells.fits(field.domain())))
+    return cells_outside(field, cells);
   const size_t longest = std::ranges::max(cells.lists, {}, std::ranges::size).size();
   const auto is_short = [&](std::span<const uint64_t> list) {
     return !list.empty() && list.size() < longest;
@@ -210,7 +218,7 @@ Result<> read_cells(Store& store, const StoredField& field, const Selection& cel
                     std::span<std::byte> values, unsigned threads) {
   const Result<> valid = check_selection(field.spec, cells, values.size());
   if (!valid || values.empty()) return valid;
-  return CellReader(store, field, cells, values).read(threads);
+  return CellReader(store, field, cells, values, threads).read();
 }
 
 }  // namespace tp

@@ -52,9 +52,17 @@ Box Selection::packed() const {
 }
 
 bool Selection::fits(const Box& domain) const {
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) {
+    if (!lists[axis].empty() && std::ranges::max(lists[axis]) >= domain.lengths()[axis]) return false;
+  }
+  return slices_fit(domain);
+}
+
+bool Selection::slices_fit(const Box& domain) const {
   const Point shape = domain.lengths();
   for (size_t axis = 0; axis < kMaxAxes; ++axis) {
-    const Slice slice = lists[axis].empty() ? along(axis) : Slice{std::ranges::max(lists[axis])};
+    if (!lists[axis].empty()) continue;
+    const Slice slice = along(axis);
     if (slice.stride == 0 || slice.start > shape[axis]) return false;
     if (slice.count == 0) continue;
     const uint64_t room = shape[axis] - slice.start;

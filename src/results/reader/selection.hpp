@@ -40,6 +40,7 @@ struct Selection {
 
   // False for a stride of zero, or a cell outside the field's domain. The calls below require true.
   [[nodiscard]] bool fits(const Box& domain) const;
+  [[nodiscard]] bool slices_fit(const Box& domain) const;  // Along the axes that have no list.
   // True if no component, and no cell between two selected ones, is left out.
   [[nodiscard]] bool dense() const;
   // The type of the selected cells of a field of this type.
@@ -52,6 +53,13 @@ struct Selection {
   // Copies the selected cells of `source`, a C-order array of `box`, to their places in `selected`.
   void gather(Dtype dtype, const Box& box, ByteSpan source, std::span<std::byte> selected) const;
 };
+
+// The distance between neighbours along each axis of a C-order array.
+inline Point pitches_of(const Point& lengths) {
+  Point pitches = kOnes;
+  for (size_t axis = kMaxAxes - 1; axis > 0; --axis) pitches[axis - 1] = pitches[axis] * lengths[axis];
+  return pitches;
+}
 
 // Sets every component of every cell of an array. The type must hold the value.
 void fill_cells(Dtype dtype, double value, std::span<std::byte> values);

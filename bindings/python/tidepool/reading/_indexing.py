@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 Along = range | NDArray[np.int64]
-# Listing a cell costs about as much as reading this many. So a denser list is read as the box around it.
+# Listing a cell costs about as much as reading this many. So denser cells that the caller has not listed one
+# by one are read as the box around them.
 _CELLS_PER_POINT = 64
 
 
@@ -78,6 +79,8 @@ def _positions(item: Any, size: int, axis: int) -> NDArray[np.int64]:
     if wanted.dtype.kind not in "iu" and not _is_integer(item):
         raise IndexError("an index must be an integer, a slice, Ellipsis, None, or an array of integers or "
                          "of one boolean for each cell of its axes")
+    if wanted.dtype == np.int64 and int(wanted.view(np.uint64).max()) < size:  # One pass checks both ends.
+        return wanted
     lowest = int(wanted.min())
     for extreme in (lowest, int(wanted.max())):
         if not -size <= extreme < size:
@@ -143,7 +146,7 @@ def split_index(key: Any, shape: Sequence[int], grid_axes: int) -> tuple[Cells, 
     lists = {axis: array for axis, array in arrays.items() if axis < grid_axes and math.prod(mixed) > 0}
     paired = not _is_outer(list(lists.values()))
     is_dense = math.prod(shape[axis] for axis in lists) <= _CELLS_PER_POINT * math.prod(mixed)
-    if paired and is_dense and not mask:
+    if paired and is_dense and not mask and any(array.size < math.prod(mixed) for array in lists.values()):
         lists, paired = {}, False
 
     axes: list[Along] = []
@@ -182,7 +185,7 @@ def _split_array(array: NDArray[np.int64], shape: tuple[int, ...], listed: bool,
                  is_view: bool) -> tuple[Along, Any]:
     """The cells along its axis, and the index into those."""
     if listed:
-        cells = np.broadcast_to(array, shape).flatten()  # A copy, which nobody changes during the read.
+        cells = np.require(np.broadcast_to(array, shape), requirements=("C", "A")).ravel()
         return cells, slice(None) if is_view else np.arange(cells.size).reshape(shape)
     span = range(int(array.min()), int(array.max()) + 1) if array.size else range(0)
     if array.ndim == 0:
