@@ -31,3 +31,14 @@ Each row is one run of 160 runs opened by 1,280 private uplinks on 128 helpers, 
 | `init` and `up` mark the shards | Under 15 | 4,500 |
 
 The first two mend any file that many callers create, and cover `init --offline`. The last removes this contest.
+
+## The first try at the full load failed
+
+At 81d3f0b, the host of one sending VM withheld 41% of the CPU time that it wanted, and that of one shard 52%. The floor took that sender 23 and 33 s, and the median one 3.9 and 3.0.
+We had told ranks to give up after 60 s, not the default 300, and each machine had ranks of every simulation. So that machine's ranks gave up, and none of the 280 steps was ever complete.
+
+The other senders stalled for a median of 3.9 to 5.8 s in five bursts. But nothing could be published, so all of it was stored ahead, which [needs ballast](../docs/stores.md#a-full-store). The slow shard stopped answering listings in time, and writes of ballast found no space on disks of 32 GB.
+Staging space then filled, the sixth burst stalled for 28 s, the seventh got only BUSY, and drains took over 100 s. Of 472,946 saved blocks, 80,581 were in no pack after 120 s, which `verify` counts against P1.
+By design they wait on helpers while the store fails, but we gave the machines back without mending the store, so **this run does not show that they survived**. No answer was IN_DOUBT, and 2,249 were late.
+
+That leaves question 3 open, so we try once more. The floor goes first. A sender that takes over twice its median is left out, and so is any machine with under half the median's CPU speed. Ranks keep the default time limit.
