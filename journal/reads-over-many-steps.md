@@ -77,3 +77,26 @@ Points on 5% of the cells leave 10 ns for each, in which to check 24 bytes of in
 
 Under dask a probe over 1,000 steps at 20 ms a request took 35 s, or 46 s for whole steps, on two cores. A chunk now has the steps that fit in 32 MiB, and it takes 1.4 to 1.6 s, or 2.3 to 2.4 s.
 Dask passes a slice down to the read, so picking one step still reads only that. Large fields get few steps to a chunk and gain little. Reading ahead for them was weighed and not built: it would guess, and `[::100]` would read 64 times too much.
+
+## Later: points sorted side by side, and masks packed with vectors
+
+Threads sort batches of 65,536 points. One word holds an entry's number and its place in its bucket, so no chunk reads the lists again. Python checks a list in one pass, does not copy it, and no longer reads dense points as the box around them.
+Masked cells of four or eight bytes are packed with Highway's `Compress`, and bits are counted inline.
+
+Multiples of the whole field's 70 to 93 ms, for 512³ float32 on two cores of a busy machine. Old and new ran alternately, and each figure is the median of seven pairs:
+
+| Index | Before | After |
+|---|---|---|
+| Points on 1% of the cells | 1.62, 1.83, 1.87 | 0.71, 0.80, 0.74 |
+| On 5% | 2.72, 1.82, 2.40 | 1.74, 1.43, 1.78 |
+| A random mask of half | 2.01, 1.71, 1.94 | 1.76, 1.61, 1.58 |
+| A ball | 1.47, 1.34, 1.35 | 1.15, 1.27, 1.25 |
+
+In one run at 64³, points on 5% went from 1.45 to 1.69, and the half mask from 2.84 to 2.19.
+`Compress` alone gained nothing that one run could show (1.96): the guess that moving cells one by one took the time was wrong. The changes for points were timed only together.
+
+What is left, by profiles. In the whole field's read, clearing pages and copying rows cost about as much as decoding, and that is all that an index can save.
+
+- The half mask takes 13 ms on one thread for NumPy to count and pack it. Its copies then cost about twice the whole field's, probably because they end within cache lines.
+- A point costs about 9 ns to sort and 13 ns to find and write, where the target leaves 10.
+- A shuffled last axis stays at 1.5 to 1.7. Its copy takes 0.9 ns a cell, and four blocks each write into nearly every cache line. Decoding such neighbours together was not tried.
