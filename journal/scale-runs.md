@@ -37,8 +37,32 @@ The first two mend any file that many callers create, and cover `init --offline`
 At 81d3f0b, the host of one sending VM withheld 41% of the CPU time that it wanted, and that of one shard 52%. The floor took that sender 23 and 33 s, and the median one 3.9 and 3.0.
 We had told ranks to give up after 60 s, not the default 300, and each machine had ranks of every simulation. So that machine's ranks gave up, and none of the 280 steps was ever complete.
 
-The other senders stalled for a median of 3.9 to 5.8 s in five bursts. But nothing could be published, so all of it was stored ahead, which [needs ballast](../docs/stores.md#a-full-store). The slow shard stopped answering listings in time, and writes of ballast found no space on disks of 32 GB.
+The other senders stalled for a median of 3.9 to 5.8 s in five bursts. But nothing could be published, so all of it was stored ahead, which [needs ballast](../docs/stores.md#a-full-store). The slow shard stopped answering listings in time, and another answered writes of ballast with HTTP 500, probably because its disk of 32 GB was full.
 Staging space then filled, the sixth burst stalled for 28 s, the seventh got only BUSY, and drains took over 100 s. Of 472,946 saved blocks, 80,581 were in no pack after 120 s, which `verify` counts against P1.
 By design they wait on helpers while the store fails, but we gave the machines back without mending the store, so **this run does not show that they survived**. No answer was IN_DOUBT, and 2,249 were late.
 
 That leaves question 3 open, so we try once more. The floor goes first. A sender that takes over twice its median is left out, and so is any machine with under half the median's CPU speed. Ranks keep the default time limit.
+
+## The second try
+
+No machine had to be left out. [scale.md](../docs/scale.md#the-full-load) has the figures. The median sender is quicker than at 2720b1d in every step, by 1.5 to 2.8 s, which is about what its fewer bytes explain.
+The worst stall is not better: 13.1 s against 10.3. A different sender was slowest in nearly every step, and mostly one that its host starved. The floor, a few minutes before, had no such sender, but it needs far less CPU than the generator.
+We did not separate the generator's CPU from the uplink's. The two runs were on different machines and days. This was the run at 2720b1d:
+
+| Step | Median stall, s | Worst stall, s | Worst lag, s |
+|---|--:|--:|--:|
+| 64 helpers | 8.8 | 10.3 | 15.5 |
+| To 256 | 6.1 | 7.4 | 14.3 |
+| To 512 | 6.0 | 8.9 | 13.8 |
+| One killed | 6.0 | 8.9 | 16.1 |
+| Another paused for 10 s | 5.9 | 8.5 | 14.4 |
+| To 64 | 8.7 | 9.2 | 10.6 |
+| One machine loses power | 7.2 | 8.0 | 28.3 |
+| *The floor for as many bytes (105 GB), into 64 machines* | 5.4 | 12.3 | |
+| *The same into 96* | 6.7 | 15.9 | |
+
+## The answers
+
+1. On real links the median sender's stall is 0.76 of release 0.2.0's, against 0.63 behind capped links. The ratio rose from 7.5 to 11.3, which alone would give 0.66. One starved sender set the worst stall of both versions.
+2. Given the CPU, yes, and only just: 1.96 s, and 2.14 s with two failures. The shrink is the worst step. We suspect uplinks that keep a view of which seven eighths are gone, but did not run it without `--view-delay`.
+3. Both targets are missed, as above.

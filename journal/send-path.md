@@ -69,7 +69,7 @@ The swings' test once stalled a late block for 3.1 s there, which fits 55 trials
 
 ## The full load
 
-[scale.md](../docs/scale.md#the-full-load) has the run, which was made once. With 256 helpers or more, the median sender took 6.0 s and the floor 6.7 s. The floor was slower into 96 machines than into 64, so the
+[scale-runs.md](scale-runs.md#the-second-try) has the run, which was made once. With 256 helpers or more, the median sender took 6.0 s and the floor 6.7 s. The floor was slower into 96 machines than into 64, so the
 network between the VMs' hosts, at 16 to 20 GB/s, is the roof: 105 GB cannot cross it in 5 s. With 64 helpers it took 7.2 to 8.8 s against a floor of 5.4. There each machine has one helper, and so one
 thread that reads and checks 1.6 GB. We take that to be the limit, since "the helpers are busy" was the commonest reason for BUSY, but did not profile it.
 

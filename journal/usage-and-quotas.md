@@ -21,6 +21,13 @@ A measurement each second lets a writer overshoot by a second of the pool's spee
 The first rule let each helper take half the room divided by the helpers before it reported again. I expected that never to overshoot. With 1,024 helpers taking turns it did by 7%, since each answer ignored those still outstanding.
 Subtracting them brings it within two pieces a helper, for 10.4 reports from each in all.
 
-A send never waits for the accountant. That lets a few blocks past a quota, and keeps the store and one more helper out of the stall. A helper asks as soon as it first hears of a user's run, which usually comes before the first block.
+At first a send never waited for the accountant, which kept one more helper out of the stall. But beside a silent accountant each helper then took all that was left: with five, a quota of 30 blocks took up to 96.
+Now each stops at its own part until it hears again. With 67 MB of a 70 MB quota on seven helpers, the longest step took 0.05 s, 1.07 s with the accountant killed, 1.21 s with it paused, and 1.68 s with the store down too (one run each).
+No send waits for the store. A helper asks as soon as it first hears of a user's run, which usually comes before the first block.
 
 Refusing a straggler would leave a user whose quota is filled by later steps with nothing to delete. So the step that packs wait behind passes, as it does full staging space.
+
+## Sharing a machine's link by users, tried and left out
+
+Uplinks posted how much they had lately sent in a segment of shared memory, and on a full link the user who had sent more yielded, for at most half of the time. In one run each on busy cores, a rival then added 0.18 s and not 0.45, and 0.22 s and not 1.08 with 16 jobs.
+But the user with one job got 38 to 48% of the blocks, and 4 of 12 runs fell under the 40% that the test asks for. Every local account could also write the segment, and so slow others' jobs. It is not in the tree.
