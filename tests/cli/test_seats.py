@@ -98,11 +98,15 @@ def test_a_seat_is_found_after_its_steps_are_deleted(make_pool):
     published(pool, "pruned", 35)
     pool.down()
     pool.run("rm", "pruned", "--before", 100)
+    (pool.store / f"pruned/r/digests/{1:012}").unlink()  # As if the store had had no room for it.
     with program(pool.up(3), "pruned") as sim:
         with pytest.raises(tidepool.Error, match="35"):
             write(sim, 30, np.ones(3))
         with pytest.raises(tidepool.Conflict, match="deleted"):
             write(sim, 20, np.ones(3))
+        write(sim, 10, np.ones(3))
+        with pytest.raises(tidepool.Conflict):
+            write(sim, 35, np.zeros(3))
         write(sim, 36, np.zeros(3))
     assert_array_equal(published(pool, "pruned", 36)["u"][...], np.zeros(3))
 

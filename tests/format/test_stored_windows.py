@@ -27,6 +27,7 @@ def test_it_opens_and_goes_on(tmp_path):
     store = tidepool.results(tmp_path / "store")
     assert [list(store["sea.over3"][n]["u_mean"][...]) for n in (0, 3)] == [[1, 1], [4, 1]]
     assert "the last 5 steps" in run_tidepool("expire", tmp_path / "store", "sea").stdout
+    assert "Published 0 windows" in run_tidepool("upkeep", tmp_path / "store", "sea").stdout
     [note] = tmp_path.glob("store/.upkeep/runs/*")
     written = note.stat().st_mtime
     run_tidepool("upkeep", tmp_path / "store", "sea")

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <set>
 
+#include "common/store/keys.hpp"
 #include "common/store/open.hpp"
 #include "run_writer.hpp"
 
@@ -17,10 +18,10 @@ class WatchedStore : public Store {
   explicit WatchedStore(const std::string& folder) : inner_(std::move(open_store(folder).value())) {}
 
   Result<> put(const std::string& key, const Buffers& contents) override {
-    return allow_write().and_then([&] { return inner_->put(key, contents); });
+    return allow_write(key).and_then([&] { return inner_->put(key, contents); });
   }
   Result<bool> create(const std::string& key, const Buffers& contents) override {
-    return allow_write().and_then([&] { return inner_->create(key, contents); });
+    return allow_write(key).and_then([&] { return inner_->create(key, contents); });
   }
   Result<> remove(const std::string& key) override {
     return allow().and_then([&] { return inner_->remove(key); });
@@ -46,10 +47,14 @@ class WatchedStore : public Store {
   std::atomic<uint64_t> requests = 0;  // Reads and listings.
   int64_t changes_left = INT64_MAX;
   bool full = false;
+  bool has_room_for_folders = true;
   std::set<std::string> unlisted;  // Names of files.
 
  private:
-  Result<> allow_write() { return full ? fail(Code::kNoSpace, "full") : allow(); }
+  Result<> allow_write(const std::string& key) {
+    const bool fits = !full && (has_room_for_folders || !inner_->list(folder_of(key)).value().empty());
+    return fits ? allow() : fail(Code::kNoSpace, "full");
+  }
   Result<> allow() {
     if (changes_left-- <= 0) return fail(Code::kUnavailable, "crashed");
     return {};

@@ -24,8 +24,9 @@ TEST_F(Removal, OldStepsGoAndUnpublishedOnesStay) {
 }
 
 // A folder takes a block, which a full disk lacks.
-TEST_F(Removal, MakesNoFolderAndKeepsOneMark) {
+TEST_F(Removal, NeedsNoFolderAndKeepsOneMark) {
   small_run("0", 0, 3);
+  store->has_room_for_folders = false;
   const tp::Run run = reader.run("sim").value();
   for (const int64_t before : {1, 11}) ASSERT_TRUE(remove_steps(run, before));
   std::vector<std::string> names;

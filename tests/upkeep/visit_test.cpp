@@ -64,8 +64,8 @@ std::string catch_up(Store& store) {
     Visit visit(store, note_name(kJet), kJet);
     visit.begin();
     while (const WindowPlan* plan = visit.next_window())
-      visit.publish(plan->shares.empty() ? WindowResult() : compute_share(store, share_of(*plan, 0)), 0);
-    report = visit.end(0);
+      visit.publish(plan->shares.empty() ? WindowResult() : compute_share(store, share_of(*plan, 0)), {});
+    report = visit.end({});
     problems += report.problem;
   }
   return problems;

@@ -28,11 +28,16 @@ enum class FileKind : uint8_t {
   kPartSum = 24,
   kStepIndex = 25,
   kAttributes = 26,
-  kStepDigests = 29,
+  kStepDigests = 29,  // Of earlier releases, and only of steps that the pool deleted.
   kUpkeepNote = 30,
   kExpiry = 31,
   kQuota = 32,
   kTally = 33,
+  kWindowsHome = 40,
+  kWindowReceipt = 41,
+  kDeed = 42,
+  kVerdict = 43,
+  kDigestsOfDeleted = 44,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

@@ -38,6 +38,11 @@ std::string name_of_windows(const std::string& simulation, uint32_t length) {
   return with_suffix(simulation, fmt::format("{}{}", kWindowsInfix, length));
 }
 
+RunId id_of_windows(const RunId& source, uint32_t length) {
+  return {name_of_windows(source.name, length), source.run,
+          uid_from(checksum(bytes_of(serialize(source.uid)), length))};
+}
+
 bool is_name_of_windows(std::string_view simulation) {
   const size_t digits = simulation.find_last_not_of("0123456789") + 1;
   return digits < simulation.size() && simulation.substr(0, digits).ends_with(kWindowsInfix);

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <string>
 
-#include "common/base/serial.hpp"
+#include "common/format/run_id.hpp"
 
 namespace tp {
 
@@ -49,5 +49,7 @@ std::string with_suffix(const std::string& name, std::string_view suffix);
 // The simulation that has another's windows of this length: "jet.over24".
 std::string name_of_windows(const std::string& simulation, uint32_t length);
 bool is_name_of_windows(std::string_view simulation);
+// What a run's windows are declared as, unless another run has that name.
+RunId id_of_windows(const RunId& source, uint32_t length);
 
 }  // namespace tp

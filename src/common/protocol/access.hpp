@@ -24,16 +24,38 @@ struct Printout {
   MSGPACK_DEFINE(lines, warnings)
 };
 
+// A helper may come to an order long after another has carried it out. So an order names the run as its
+// sender saw it, and reaches nothing that has come since.
+struct SeenRun {
+  RunId id;
+  uint64_t published = 0;  // Only for an order to remove steps.
+  bool is_closed = false;
+  uint64_t rule_changes = 0;
+  MSGPACK_DEFINE(id, published, is_closed, rule_changes)
+};
+
+// It changes nothing.
+struct SeeRun {
+  static constexpr uint16_t kType = 134;
+  using Reply = SeenRun;
+  enum Purpose : uint8_t { kExpire = 0, kRemoveSteps = 1, kRemoveRun = 2, kRestoreOlder = 3 };
+  std::string name;
+  std::optional<std::string> run;
+  uint8_t purpose = kExpire;
+  MSGPACK_DEFINE(name, run, purpose)
+
+  // It then finds a deleted run too, if that leaves something to do.
+  [[nodiscard]] bool is_to_remove_it() const { return purpose >= kRemoveRun; }
+};
+
 // As `tidepool rm`.
 struct RemoveResults {
   static constexpr uint16_t kType = 131;
   using Reply = Printout;
-  std::string name;
-  std::optional<std::string> run;
-  std::optional<int64_t> before;
-  bool all = false;
+  SeenRun run;
+  std::optional<int64_t> before;  // Without it, the whole run.
   bool restore_older = false;
-  MSGPACK_DEFINE(name, run, before, all, restore_older)
+  MSGPACK_DEFINE(run, before, restore_older)
 };
 
 // As `tidepool share`.
@@ -54,11 +76,10 @@ struct ShareResults {
 struct ExpireResults {
   static constexpr uint16_t kType = 133;
   using Reply = Printout;
-  std::string name;
-  std::optional<std::string> run;
-  std::optional<std::string> user;  // In place of those two.
+  SeenRun run;
+  std::optional<std::string> user;  // In place of that.
   std::optional<Expiry> rule;       // Without one, it only shows.
-  MSGPACK_DEFINE(name, run, user, rule)
+  MSGPACK_DEFINE(run, user, rule)
 };
 
 }  // namespace tp

@@ -210,7 +210,8 @@ struct HelperReport {
   HelperId id;
   std::vector<SenderState> senders;
   std::vector<RefusedPeer> refused;
-  MSGPACK_DEFINE(counters, gauges, runs, clock_ms, backlogs, id, senders, refused)
+  std::vector<std::string> upkeep_waits;  // A sentence for each run whose windows or expiry must wait.
+  MSGPACK_DEFINE(counters, gauges, runs, clock_ms, backlogs, id, senders, refused, upkeep_waits)
 };
 
 // About the helper that is asked.

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "common/store/run_order.hpp"
+#include "common/store/upkeep_files.hpp"
 
 namespace tp {
 namespace {
@@ -17,6 +18,17 @@ StepIndex last_with_every_field(const Declaration& declaration, StepIndex most) 
     period *= factor;
   }
   return most - most % period;
+}
+
+// Its writers go on declaring the rule that the run began with.
+Result<> hand_on_upkeep(Store& store, const RunInfo& run, const RunInfo& next) {
+  const Result<RunRule> rule = expiry_of_run(store, run.declaration);
+  if (!rule) return fail(rule.error());
+  return count_rule_changes(store, next.declaration.id).and_then([&](uint64_t own) {
+    if (own > 0) return enlist_for_upkeep(store, next.declaration.id);
+    return rule->changes > 0 ? set_expiry_of_run(store, next.declaration.id, {rule->expiry, 1})
+                             : enlist_if_asked(store, next);
+  });
 }
 
 }  // namespace
@@ -37,7 +49,7 @@ Result<RunInfo> continue_run(Store& store, const RunInfo& run, const std::string
   // The former pool may have published more since an earlier call.
   declaration.first_step = std::min(declaration.first_step, first->declaration.first_step);
   if (first->sequence > run.sequence && describe_difference(first->declaration, declaration).empty())
-    return first;
+    return hand_on_upkeep(store, run, *first).and_then([&] { return first; });
   return fail(Code::kConflict, "{} is another run; choose a name with --as", to_string(declaration.id));
 }
 

@@ -23,13 +23,8 @@ Result<bool> has_files(Store& store, const RunId& run, StepIndex step) {
   });
 }
 
-}  // namespace
-
-bool Marks::cover(StepIndex step) const {
-  return std::ranges::any_of(deleted, [&](const StepRange& mark) { return mark.has(step); });
-}
-
-Result<Marks> read_marks(Store& store, const RunId& run) {
+// As they are named, so they may overlap.
+Result<Marks> list_marks(Store& store, const RunId& run) {
   const std::string folder = layout::run_folder(run);
   return store.list(folder).map([&](const std::vector<StoreEntry>& files) {
     Marks marks;
@@ -46,17 +41,50 @@ Result<Marks> read_marks(Store& store, const RunId& run) {
   });
 }
 
-Result<> mark_deleted(Store& store, const RunId& run, const StepRange& steps) {
-  const Result<Marks> older = read_marks(store, run);
-  if (!older) return fail(older.error());
-  StepRange all = steps;
-  for (const StepRange& mark : older->deleted) {
-    if (mark.from <= steps.to && steps.from <= mark.to)
-      all = {std::min(all.from, mark.from), std::max(all.to, mark.to)};
+const StepRange* mark_over(const Marks& marks, StepIndex step) {
+  const auto mark = std::ranges::upper_bound(marks.deleted, step, {}, &StepRange::to);
+  return mark != marks.deleted.end() && mark->has(step) ? &*mark : nullptr;
+}
+
+}  // namespace
+
+void Marks::add(std::span<const StepRange> more) {
+  std::vector<StepRange> all = std::exchange(deleted, {});
+  all.insert(all.end(), more.begin(), more.end());
+  std::ranges::sort(all, {}, &StepRange::from);
+  for (const StepRange& steps : all) {
+    if (steps.from >= steps.to) continue;
+    if (deleted.empty() || deleted.back().to < steps.from) deleted.push_back(steps);
+    deleted.back().to = std::max(deleted.back().to, steps.to);
   }
-  Result<> done = store.put(layout::deletion(run, all.from, all.to), {});
+}
+
+bool Marks::cover(StepIndex step) const { return mark_over(*this, step) != nullptr; }
+
+Result<Marks> read_marks(Store& store, const RunId& run) {
+  return list_marks(store, run).map([](Marks&& marks) {
+    marks.add({});
+    return std::move(marks);
+  });
+}
+
+Result<> mark_deleted(Store& store, const RunId& run, std::span<const StepRange> steps) {
+  const Result<Marks> older = list_marks(store, run);
+  if (!older) return fail(older.error());
+  Marks all = *older;
+  all.add(steps);
+  Marks written;
+  for (const StepRange& each : steps) {
+    if (each.from < each.to) written.deleted.push_back(*mark_over(all, each.from));
+  }
+  written.add({});
+  Result<> done;
+  for (const StepRange& mark : written.deleted) {
+    if (done) done = store.put(layout::deletion(run, mark.from, mark.to), {});
+  }
   for (const StepRange& mark : older->deleted) {
-    if (done && all.from <= mark.from && mark.to <= all.to && mark.to - mark.from < all.to - all.from)
+    const StepRange* wider = mark_over(written, mark.from);
+    if (done && wider != nullptr && *wider != mark)
       done = store.remove(layout::deletion(run, mark.from, mark.to));
   }
   return done;

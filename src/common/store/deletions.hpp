@@ -15,15 +15,21 @@ struct StepRange {
   StepIndex from = 0;
   StepIndex to = 0;
   [[nodiscard]] bool has(StepIndex step) const { return from <= step && step < to; }
+  bool operator==(const StepRange&) const = default;
+  MSGPACK_DEFINE(from, to)
 };
 
-// The new mark takes the place of those that it meets, so that deleting step after step leaves only one.
-Result<> mark_deleted(Store& store, const RunId& run, const StepRange& steps);
+// A new mark takes the place of those that it meets, so that deleting step after step leaves only one.
+Result<> mark_deleted(Store& store, const RunId& run, std::span<const StepRange> steps);
+inline Result<> mark_deleted(Store& store, const RunId& run, const StepRange& steps) {
+  return mark_deleted(store, run, std::span(&steps, 1));
+}
 
 // What one listing of a run's folder shows.
 struct Marks {
-  std::vector<StepRange> deleted;
-  bool has_intact = false;  // A listing can miss a file, so false proves nothing.
+  std::vector<StepRange> deleted;  // In order, and apart.
+  bool has_intact = false;         // A listing can miss a file, so false proves nothing.
+  void add(std::span<const StepRange> more);
   [[nodiscard]] bool cover(StepIndex step) const;
 };
 Result<Marks> read_marks(Store& store, const RunId& run);

@@ -23,6 +23,7 @@ struct S3Response {
   std::string etag;  // Empty if the header is absent, as are the next.
   std::string content_range;
   std::string crc32;
+  std::string date;
 };
 
 std::string percent_encode(std::string_view text);

@@ -7,6 +7,7 @@
 #include "common/store/keys.hpp"
 #include "common/store/s3_checksums.hpp"
 #include "common/store/s3_client.hpp"
+#include "common/store/store_root.hpp"
 
 namespace tp {
 namespace {
@@ -169,6 +170,14 @@ class S3Store final : public Store {
 
   // An object is durable before it is visible.
   Result<> sync(const std::string& folder) override { return check_folder(folder); }
+
+  Result<std::optional<int64_t>> server_unix_ms() override {
+    const auto settles = [](const S3Response& answer) { return settles_read(answer, 0, INT64_MAX); };
+    return send("read", kStoreMarker, {}, settles).map([](const S3Response& response) {
+      const int64_t seconds = curl_getdate(response.date.c_str(), nullptr);
+      return seconds < 0 ? std::nullopt : std::optional(seconds * 1000);
+    });
+  }
 
  private:
   enum class Crc : uint8_t { kUntried, kVerified, kUnsupported };

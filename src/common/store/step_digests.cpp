@@ -27,6 +27,11 @@ Result<Digests> digests_by_manifest(Store& store, const Declaration& declaration
       });
 }
 
+FileKind kind_of_digests(const Buffer& file) {
+  return envelope_size(FileKind::kStepDigests, file.span()) ? FileKind::kStepDigests
+                                                            : FileKind::kDigestsOfDeleted;
+}
+
 }  // namespace
 
 Result<std::optional<Digests>> read_step_digests(Store& store, const Declaration& declaration,
@@ -36,7 +41,7 @@ Result<std::optional<Digests>> read_step_digests(Store& store, const Declaration
   Result<Digests> digests =
       *manifest ? digests_by_manifest(store, declaration, **manifest)
                 : store.read_all(layout::digests(declaration.id, step)).and_then([](const Buffer& bytes) {
-                    return unwrap<Digests>(FileKind::kStepDigests, bytes.span());
+                    return unwrap<Digests>(kind_of_digests(bytes), bytes.span());
                   });
   if (digests) return std::move(*digests);
   if (!*manifest && is_damage(digests.error())) return std::nullopt;
@@ -49,10 +54,21 @@ Result<> keep_step_digests(Store& store, const Declaration& declaration, StepInd
         if (!manifest || manifest->files.empty()) return Result<>();
         return digests_by_manifest(store, declaration, *manifest).and_then([&](const Digests& digests) {
           return create_lasting_file(store, declaration.id, layout::digests(declaration.id, step),
-                                     wrap(FileKind::kStepDigests, digests));
+                                     wrap(FileKind::kDigestsOfDeleted, digests));
         });
       });
   return !kept && is_damage(kept.error()) ? Result<>() : kept;
+}
+
+Result<StepIndex> thinned_without_receipts(Store& store, const RunId& run) {
+  return list_numbered(store, layout::digest_folder(run))
+      .and_then([&](const auto& sizes) -> Result<StepIndex> {
+        if (sizes.empty()) return 0;
+        const StepIndex last = sizes.rbegin()->first;
+        return store.read(layout::digests(run, last), 0, kEnvelopeHeaderBytes).map([&](const Buffer& header) {
+          return kind_of_digests(header) == FileKind::kStepDigests ? last + 1 : 0;
+        });
+      });
 }
 
 }  // namespace tp

@@ -1,5 +1,5 @@
 // The digests of a published step's blocks or endings. A rank that has missed its answer sends again, and by
-// these learns that it was saved. The pool may have deleted the step by then, so it keeps them. Calls block.
+// these learns that it was saved. The step may be deleted by then, so they are kept. Calls block.
 #pragma once
 
 #include "common/base/digest.hpp"
@@ -16,5 +16,9 @@ Result<std::optional<Digests>> read_step_digests(Store& store, const Declaration
 
 // Call it before the step is deleted. It does nothing for one that is deleted or damaged.
 Result<> keep_step_digests(Store& store, const Declaration& declaration, StepIndex step);
+
+// The step after the last one that was deleted, if a pool that wrote no receipts for windows deleted it. Else
+// 0.
+Result<StepIndex> thinned_without_receipts(Store& store, const RunId& run);
 
 }  // namespace tp

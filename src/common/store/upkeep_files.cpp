@@ -7,12 +7,17 @@
 namespace tp {
 namespace {
 
-std::string rule_key(const RunId& run) { return layout::run_folder(run) + "/expiry"; }
+std::string later_rules_folder(const RunId& run) { return layout::run_folder(run) + "/expiries"; }
+std::string rule_key(const RunId& run, uint64_t change) {
+  return change == 1 ? layout::run_folder(run) + "/expiry"
+                     : fmt::format("{}/{:012}", later_rules_folder(run), change);
+}
 std::string rule_key(const std::string& user) { return ".upkeep/users/" + layout::escape(user); }
 
-Result<Expiry> read_rule(Store& store, const std::string& key, const Expiry& otherwise) {
+Result<Expiry> read_rule(Store& store, const std::string& key, std::optional<Expiry> otherwise) {
   const Result<Buffer> bytes = store.read_all(key);
-  if (!bytes) return bytes.error().code == Code::kNotFound ? Result<Expiry>(otherwise) : fail(bytes.error());
+  if (!bytes && bytes.error().code == Code::kNotFound && otherwise) return *otherwise;
+  if (!bytes) return fail(bytes.error());
   Result<Expiry> rule = unwrap<Expiry>(FileKind::kExpiry, bytes->span());
   const Result<> sound = rule.and_then(check_expiry);
   return sound ? rule : fail(Code::kCorrupt, "{}: {}", key, sound.error().message);
@@ -49,7 +54,11 @@ std::string note_key(const std::string& name) { return fmt::format("{}/{}", kUpk
 Result<UpkeepNote> decode_upkeep_note(ByteSpan bytes) {
   Result<UpkeepNote> note = unwrap<UpkeepNote>(FileKind::kUpkeepNote, bytes);
   if (!note) return note;
-  bool is_sound = note->scanned <= kMaxSteps && std::max(note->dropped, note->expired) <= note->scanned;
+  bool is_sound =
+      note->scanned <= kMaxSteps && std::max({note->dropped, note->expired, note->counted}) <= note->scanned;
+  for (StepIndex end = 0; const StepRange& steps : note->lasting)
+    is_sound &=
+        std::exchange(end, steps.to) <= steps.from && steps.from < steps.to && steps.to <= note->counted;
   for (const auto& [length, progress] : note->windows)
     is_sound &= length > 0 && length <= kMaxWindowSteps && progress.next <= kMaxSteps;
   return is_sound ? note : fail(Code::kCorrupt, "it counts impossible steps");
@@ -79,16 +88,36 @@ Result<> enlist_if_asked(Store& store, const RunInfo& run) {
   });
 }
 
-Result<Expiry> expiry_of_run(Store& store, const Declaration& declaration) {
-  return read_rule(store, rule_key(declaration.id), declaration.expiry);
+Result<uint64_t> count_rule_changes(Store& store, const RunId& run) {
+  return list_numbered(store, later_rules_folder(run)).and_then([&](const auto& later) -> Result<uint64_t> {
+    if (!later.empty()) return later.rbegin()->first;
+    return has_file(store, rule_key(run, 1));
+  });
+}
+
+Result<RunRule> expiry_of_run(Store& store, const Declaration& declaration) {
+  return count_rule_changes(store, declaration.id).and_then([&](uint64_t changes) {
+    return (changes == 0 ? declaration.expiry
+                         : read_rule(store, rule_key(declaration.id, changes), std::nullopt))
+        .map([&](const Expiry& expiry) {
+          return RunRule{expiry, changes};
+        });
+  });
 }
 
 Result<Expiry> expiry_of_user(Store& store, const std::string& user) {
-  return user.empty() ? Expiry{} : read_rule(store, rule_key(user), {});
+  return user.empty() ? Expiry{} : read_rule(store, rule_key(user), Expiry{});
 }
 
-Result<> set_expiry_of_run(Store& store, const RunId& run, const Expiry& expiry) {
-  return write_rule(store, rule_key(run), expiry)
+// No file of a rule is replaced, so an order that comes late cannot undo a later one.
+Result<> set_expiry_of_run(Store& store, const RunId& run, const RunRule& rule) {
+  return check_expiry(rule.expiry)
+      .and_then([&] { return first_of(store, rule_key(run, rule.changes), FileKind::kExpiry, rule.expiry); })
+      .and_then([&](const Expiry& first) -> Result<> {
+        if (first == rule.expiry) return {};
+        return fail(Code::kConflict, "another command has just changed the rule of {}; repeat this one",
+                    to_string(run));
+      })
       .and_then([&] { return enlist_for_upkeep(store, run); })
       .and_then([&] { return announce_new_rule(store); });
 }

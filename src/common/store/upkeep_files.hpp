@@ -4,10 +4,11 @@
 //   .upkeep/users/USER    the rule for all of a user's runs
 //   .upkeep/changed       has new bytes after each change of a rule
 //   NAME/RUN/expiry       takes the place of the rule in the run's declaration
+//   NAME/RUN/expiries/N   the Nth to do so, from the second on
 #pragma once
 
 #include "common/format/declaration.hpp"
-#include "common/store/store.hpp"
+#include "common/store/deletions.hpp"
 
 namespace tp {
 
@@ -18,7 +19,8 @@ constexpr const char* kUpkeepChanged = ".upkeep/changed";
 struct WindowProgress {
   uint64_t next = 0;            // Those before it are published.
   std::optional<RunId> target;  // The run that has them, once it is declared.
-  MSGPACK_DEFINE(next, target)
+  bool was_open = false;        // When that was last seen.
+  MSGPACK_DEFINE(next, target, was_open)
 };
 
 // How far the work had come at some time. An older note only makes a visit look at more.
@@ -30,7 +32,10 @@ struct UpkeepNote {
   StepIndex dropped = 0;  // Each step before it has been deleted for `drop_snapshots`, or is to stay.
   StepIndex expired = 0;  // Those before it have no file left, but for a first one with static fields.
   std::optional<int64_t> ended_unix_ms;  // The run is closed, and has published no step after this time.
-  MSGPACK_DEFINE(run, scanned, windows, has_drops, dropped, expired, ended_unix_ms)
+  // Those from `expired` to just below `counted` that count among the last steps, in order.
+  StepIndex counted = 0;
+  std::vector<StepRange> lasting;
+  MSGPACK_DEFINE(run, scanned, windows, has_drops, dropped, expired, ended_unix_ms, counted, lasting)
 };
 
 // Its name in kUpkeepNotes.
@@ -47,10 +52,16 @@ Result<> enlist_for_upkeep(Store& store, const RunId& run);
 // For a run that has just been declared: the same, if it or its owner's rule asks.
 Result<> enlist_if_asked(Store& store, const RunInfo& run);
 
-Result<Expiry> expiry_of_run(Store& store, const Declaration& declaration);
+struct RunRule {
+  Expiry expiry;
+  uint64_t changes = 0;  // Since the run was declared.
+};
+Result<uint64_t> count_rule_changes(Store& store, const RunId& run);
+Result<RunRule> expiry_of_run(Store& store, const Declaration& declaration);
 Result<Expiry> expiry_of_user(Store& store, const std::string& user);
-// If either is interrupted, it must be repeated.
-Result<> set_expiry_of_run(Store& store, const RunId& run, const Expiry& expiry);
+// If either is interrupted, it must be repeated. The first gives kConflict if another rule has been that
+// change.
+Result<> set_expiry_of_run(Store& store, const RunId& run, const RunRule& rule);
 Result<> set_expiry_of_user(Store& store, const std::string& user, const Expiry& expiry);
 
 }  // namespace tp

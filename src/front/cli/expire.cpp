@@ -2,6 +2,7 @@
 #include "front/cli/results_options.hpp"
 #include "helper/daemon/expiry_order.hpp"
 #include "operator/admin/admin_client.hpp"
+#include "results/reader/removal_order.hpp"
 
 namespace tp::cli::expire_command {
 namespace {
@@ -20,13 +21,23 @@ Result<Printout> expire(const Options& options) {
     return fail(
         Code::kInvalid,
         "--after and --keep-last must be above zero: `tidepool rm` deletes at once, and --never ends a rule");
-  ExpireResults order{options.name, options.run, options.user};
+  ExpireResults order{.user = options.user};
   if (options.after || options.keep_last || options.never)
     order.rule = Expiry{options.after.value_or(0), options.keep_last.value_or(0)};
   const Result<PoolFile> pool = read_pool_file(options.store);
-  if (pool && !pool->credentials.user.empty()) return AdminClient(*pool).expire_results(order);
-  return Reader::open(options.store).and_then([&](const Reader& reader) {
-    return expire_as_ordered(reader, order, {});
+  const SeeRun look{options.name, options.run};
+  if (pool && !pool->credentials.user.empty()) {
+    AdminClient client(*pool);
+    return (order.user ? SeenRun() : client.see_run(look)).and_then([&](const SeenRun& run) {
+      order.run = run;
+      return client.expire_results(order);
+    });
+  }
+  const Result<Reader> reader = Reader::open(options.store);
+  if (!reader) return fail(reader.error());
+  return (order.user ? SeenRun() : see_run(*reader, look, {})).and_then([&](const SeenRun& run) {
+    order.run = run;
+    return expire_as_ordered(reader->store(), order, {});
   });
 }
 

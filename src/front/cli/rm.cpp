@@ -21,12 +21,28 @@ bool is_closed_in_pool(const PoolFile& pool, const RunId& run) {
 
 // A user may not write to the store, so with a token the pool does it.
 Result<Printout> remove(const Options& options) {
-  const RemoveResults order{options.name, options.run, options.before, options.all, options.restore_older};
+  if (options.all == options.before.has_value())
+    return fail(Code::kInvalid, "give one of --before STEP and --all");
+  if (options.restore_older && (!options.all || !options.run))
+    return fail(Code::kInvalid, "--restore-older needs --all and --run");
+  SeeRun look{options.name, options.run, options.all ? SeeRun::kRemoveRun : SeeRun::kRemoveSteps};
+  if (options.restore_older) look.purpose = SeeRun::kRestoreOlder;
+  const auto order_for = [&](const SeenRun& run) {
+    return RemoveResults{run, options.before, options.restore_older};
+  };
   const Result<PoolFile> pool = read_pool_file(options.store);
-  if (pool && !pool->credentials.user.empty()) return AdminClient(*pool).remove_results(order);
-  const RemovalHooks hooks{[&](const RunId& run) { return pool && is_closed_in_pool(*pool, run); }};
-  return Reader::open(options.store).and_then([&](const Reader& reader) {
-    return remove_as_ordered(reader, order, hooks);
+  if (pool && !pool->credentials.user.empty()) {
+    AdminClient client(*pool);
+    return client.see_run(look).and_then(
+        [&](const SeenRun& run) { return client.remove_results(order_for(run)); });
+  }
+  const Result<Reader> reader = Reader::open(options.store);
+  if (!reader) return fail(reader.error());
+  const Result<SeenRun> seen =
+      see_run(*reader, look, [&](const RunId& run) { return pool && is_closed_in_pool(*pool, run); });
+  if (!seen) return fail(seen.error());
+  return run_as_seen(reader->store(), *seen).and_then([&](const Run& run) {
+    return remove_as_ordered(*reader, run, order_for(*seen));
   });
 }
 

@@ -1,6 +1,7 @@
 #include <mutex>
 
 #include "common/base/machine.hpp"
+#include "common/env/loop.hpp"
 #include "front/cli/results_options.hpp"
 #include "helper/upkeep/share.hpp"
 #include "helper/upkeep/visit.hpp"
@@ -10,9 +11,8 @@ namespace {
 
 constexpr unsigned kMostThreads = 8;  // Each takes up to 150 MiB.
 
-int64_t unix_ms() {
-  return duration_cast<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch())
-      .count();
+upkeep::TimeOfDay own_time() {
+  return upkeep::agree_on_time({to_ms(std::chrono::system_clock::now().time_since_epoch())});
 }
 
 Result<upkeep::WindowResult> compute(Store& store, const upkeep::WindowPlan& plan) {
@@ -36,8 +36,8 @@ Result<> catch_up(const Run& run) {
     upkeep::Visit visit(run.store(), note_name(run.id()), run.id());
     visit.begin();
     while (const upkeep::WindowPlan* plan = visit.next_window())
-      visit.publish(compute(run.store(), *plan), unix_ms());
-    report = visit.end(unix_ms());
+      visit.publish(compute(run.store(), *plan), own_time());
+    report = visit.end(own_time());
     windows += report.windows;
     deleted += report.deleted;
   }

@@ -1,2 +1,2 @@
-tidepool_module(helper tp_publish tp_stage tp_relay)
+tidepool_module(helper tp_publish tp_stage tp_relay tp_reader)
 set_source_files_properties(operator_desk.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

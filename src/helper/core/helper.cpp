@@ -66,6 +66,8 @@ class Helper::Parts {
     });
   }
 
+  std::function<std::vector<std::string>()> upkeep_waits;
+
   [[nodiscard]] bool serving() const {
     return node_.directory.is_active(node_.self.incarnation) && !node_.draining();
   }
@@ -86,6 +88,7 @@ class Helper::Parts {
     report.backlogs = clocks_.backlogs(now);
     report.senders = health_desk_.senders();
     report.id = node_.self.id;
+    if (upkeep_waits) report.upkeep_waits = upkeep_waits();
     for (const Stranger& peer : network_.strangers())
       report.refused.push_back({peer.host, peer.wire_version});
     for (const auto& [event, count] : node_.counters()) report.counters.emplace(event, count);
@@ -205,6 +208,9 @@ void Helper::drain(std::function<void()> done) { parts_->drain(std::move(done));
 HelperReport Helper::report() const { return parts_->report(); }
 Node& Helper::node() { return parts_->node(); }
 UserMeter& Helper::users() { return parts_->users(); }
+void Helper::report_upkeep_waits(std::function<std::vector<std::string>()> source) {
+  parts_->upkeep_waits = std::move(source);
+}
 void Helper::on_upkeep_due(std::function<void(const RunId&)> listener) {
   parts_->assembler().on_upkeep_due = std::move(listener);
 }

@@ -71,6 +71,8 @@ class Helper {
   [[nodiscard]] UserMeter& users();
   // `listener` hears of each step that it publishes, if that or its run asks for windows or expiry.
   void on_upkeep_due(std::function<void(const RunId&)> listener);
+  // `source` gives HelperReport::upkeep_waits.
+  void report_upkeep_waits(std::function<std::vector<std::string>()> source);
 
  private:
   class Parts;

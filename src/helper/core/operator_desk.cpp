@@ -11,6 +11,7 @@
 #include "helper/publish/holder_census.hpp"
 #include "helper/publish/recall_number.hpp"
 #include "helper/publish/settle.hpp"
+#include "results/reader/decisions.hpp"
 
 namespace tp {
 namespace {
@@ -30,6 +31,14 @@ std::set<HelperId> absent_members(const Directory& directory) {
     }
   }
   return absent;
+}
+
+// A window that was about to be published is there by the end of this, or never will be.
+Result<> record_closing(Store& store, const RunId& run, const Epoch& last) {
+  return record_epoch(store, run, last).and_then([&]() -> Result<> {
+    if (!is_name_of_windows(run.name)) return {};
+    return settle_deeds_of_run(store, run).map([](const std::vector<Deed>& /*done*/) {});
+  });
 }
 
 }  // namespace
@@ -154,7 +163,7 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
     const RunId& id = run->declaration.id;
     if (run->ledger.kind == EpochKind::kClosed) {
       co_await flush_unended(node_, run);
-      const auto recording = node_.in_store(Lane::kControl, record_epoch, id, run->ledger);
+      const auto recording = node_.in_store(Lane::kControl, record_closing, id, run->ledger);
       const std::optional<Result<>> recorded = co_await recording.until(deadline);
       if (recorded && *recorded) co_return NoReply{};
     } else if (run->ledger.parked() && !has_a_quorum(node_.directory)) {

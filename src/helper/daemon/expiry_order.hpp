@@ -8,6 +8,9 @@
 namespace tp {
 
 // A user may set the rules of their own runs, and see the one that the operator has set for them. Blocks.
-Result<Printout> expire_as_ordered(const Reader& reader, const ExpireResults& order, const Principal& who);
+Result<Printout> expire_as_ordered(Store& store, const ExpireResults& order, const Principal& who);
+
+// The run that an order names. kDenied if it is another user's.
+Result<Run> run_if_permitted(Store& store, const SeenRun& seen, const Principal& who);
 
 }  // namespace tp

@@ -135,6 +135,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   upkeep::Dean dean(helper.node());
   upkeep::Visitor visitor(helper.node(), helper.users());
   helper.on_upkeep_due(std::bind_front(&upkeep::Dean::note_published, &dean));
+  helper.report_upkeep_waits(std::bind_front(&upkeep::Dean::waits, &dean));
   bool leaving = false;
   Scope scope;
   const auto drain = [&] {

@@ -6,51 +6,52 @@
 #include "results/reader/removal_order.hpp"
 
 namespace tp {
-namespace {
-
-Reader borrow_reader(Store& store) {
-  return Reader(std::shared_ptr<Store>(std::shared_ptr<Store>(), &store));
-}
-
-}  // namespace
 
 OwnerDesk::OwnerDesk(Node& node) : node_(node) {
-  node_.rpc.serve<RemoveResults>(Access::kAnyKey, [this](RemoveResults order, const Caller& caller) {
-    scope_.spawn(remove(std::move(order), caller));
+  node_.rpc.serve<SeeRun>(Access::kAnyKey, [this](SeeRun request, const Caller& caller) {
+    scope_.spawn(look(std::move(request), caller));
+  });
+  node_.rpc.serve<RemoveResults>(Access::kAnyKey, [this](const RemoveResults& order, const Caller& caller) {
+    const auto work = [order, who = caller.principal()](Store& store) {
+      return run_if_permitted(store, order.run, who).and_then([&](const Run& run) {
+        return remove_as_ordered(Reader(borrow_store(store)), run, order);
+      });
+    };
+    scope_.spawn(work_in_turn(work, caller));
   });
   node_.rpc.serve<ExpireResults>(Access::kAnyKey, [this](const ExpireResults& order, const Caller& caller) {
-    const Work work = [order, who = caller.principal()](Store& store) {
-      return expire_as_ordered(borrow_reader(store), order, who);
+    const auto work = [order, who = caller.principal()](Store& store) {
+      return expire_as_ordered(store, order, who);
     };
     scope_.spawn(work_in_turn(work, caller));
   });
   node_.rpc.serve<ShareResults>(Access::kAnyKey, [this](const ShareResults& order, const Caller& caller) {
-    const Work work = [order, who = caller.principal()](Store& store) {
+    const auto work = [order, who = caller.principal()](Store& store) {
       return share_as_ordered(store, order, who);
     };
     scope_.spawn(work_in_turn(work, caller));
   });
 }
 
-Task<> OwnerDesk::remove(RemoveResults order, Caller caller) {
+Task<> OwnerDesk::look(SeeRun request, Caller caller) {
   std::set<RunId> closed;
-  if (order.all) {
+  if (request.is_to_remove_it()) {
     const std::string doubt = co_await view_check_.doubt();
     for (const auto& [id, run] : node_.directory.runs()) {
-      if (doubt.empty() && id.name == order.name && (run->closed() || node_.directory.is_to_close(id)))
+      if (doubt.empty() && id.name == request.name && (run->closed() || node_.directory.is_to_close(id)))
         closed.insert(id);
     }
   }
-  const Work work = [order, closed, who = caller.principal()](Store& store) {
-    const RemovalHooks hooks{[&](const RunId& run) { return closed.contains(run); },
-                             [&](const Run& run) { return check_owner(order.name, run.info().owner, who); }};
-    return owner_if_permitted(store, order.name, who).and_then([&](const std::string& /*owner*/) {
-      return remove_as_ordered(borrow_reader(store), order, hooks);
+  const auto work = [request, closed, who = caller.principal()](Store& store) {
+    return owner_if_permitted(store, request.name, who).and_then([&](const std::string& /*owner*/) {
+      return see_run(Reader(borrow_store(store)), request,
+                     [&](const RunId& run) { return closed.contains(run); });
     });
   };
   co_await work_in_turn(work, caller);
 }
 
+template <class Work>
 Task<> OwnerDesk::work_in_turn(Work work, Caller caller) {
   constexpr Duration kLongestWaitForTurn = 10s;
   const std::string user = caller.principal().user;
@@ -62,7 +63,7 @@ Task<> OwnerDesk::work_in_turn(Work work, Caller caller) {
     co_await sleep(node_.loop, 20ms);
   }
   const auto in_store = [&store = job.store(), work] { return work(store); };
-  const Result<Printout> report = co_await job.run(in_store);
+  const auto report = co_await job.run(in_store);
   served_.erase(user);
   caller.reply(report);
 }

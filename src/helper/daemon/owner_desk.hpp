@@ -11,9 +11,9 @@ class OwnerDesk {
   explicit OwnerDesk(Node& node);
 
  private:
-  using Work = std::function<Result<Printout>(Store&)>;
-
-  Task<> remove(RemoveResults order, Caller caller);
+  Task<> look(SeeRun request, Caller caller);
+  // `work` takes the store, and gives the reply.
+  template <class Work>
   Task<> work_in_turn(Work work, Caller caller);
 
   Node& node_;

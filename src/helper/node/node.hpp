@@ -96,6 +96,8 @@ class Node {
   Rpc rpc;
   Peers peers;
   Directory directory;
+  // The time of day by which it dates the steps that it publishes.
+  std::function<int64_t()> date_unix_ms = [this] { return loop.unix_ms(); };
 
  private:
   Kv& kv_;

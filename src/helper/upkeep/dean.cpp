@@ -104,10 +104,13 @@ Task<> Dean::send(Rota::Assignment assignment) {
   };
   const Inbox<Answer<VisitReport>> answers(node_.loop);
   node_.ask(std::ranges::max(node_.directory.ring(), {}, score)->identity.address,
-            VisitRun{assignment.note, assignment.run, node_.loop.unix_ms()}, kPatience, answers);
+            VisitRun{assignment.note, assignment.run}, kPatience, answers);
   const Answer<VisitReport> answer = co_await answers;
-  rota_.give_back(assignment.note, answer.result ? *answer.result : VisitReport{.problem = "no answer"},
-                  node_.loop.now());
+  rota_.give_back(
+      assignment.note,
+      answer.result ? *answer.result
+                    : VisitReport{.problem = "a helper could not visit it: " + answer.result.error().message},
+      node_.loop.now());
   changed_.ring();
 }
 

@@ -15,6 +15,10 @@ class Dean {
 
   // Tells whichever helper is the dean.
   void note_published(const RunId& run);
+  // See Rota::waits(). None unless this helper is the dean.
+  [[nodiscard]] std::vector<std::string> waits() const {
+    return is_dean() ? rota_.waits() : std::vector<std::string>();
+  }
 
  private:
   [[nodiscard]] bool is_dean() const;

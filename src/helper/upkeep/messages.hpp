@@ -19,8 +19,13 @@ struct VisitRun {
   using Reply = VisitReport;
   std::string note;
   std::optional<RunId> run;
-  int64_t unix_ms = 0;  // The dean's. A step expires only once both helpers' clocks say so.
-  MSGPACK_DEFINE(note, run, unix_ms)
+  MSGPACK_DEFINE(note, run)
+};
+
+struct ReadClock {
+  static constexpr uint16_t kType = 135;
+  using Reply = int64_t;  // Unix ms, by its machine's own clock.
+  MSGPACK_DEFINE()
 };
 
 struct ComputeShare {

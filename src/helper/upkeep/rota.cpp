@@ -50,6 +50,8 @@ void Rota::give_back(const std::string& note, const VisitReport& report, Instant
     entries_.erase(note);
     return;
   }
+  if (!report.run.empty()) entry.name = report.run;
+  entry.problem = report.problem;
   entry.failures = report.problem.empty() ? 0 : entry.failures + 1;
   const bool is_busy = entry.failures == 0 && (report.has_moved || entry.is_woken);
   entry.rest = is_busy || entry.failures == 1 ? kShortestRest
@@ -58,6 +60,20 @@ void Rota::give_back(const std::string& note, const VisitReport& report, Instant
   Duration wait = std::min(std::chrono::milliseconds(report.due_in_ms.value_or(INT64_MAX)), kLongestSleep);
   if (is_busy || report.is_open || entry.failures > 0) wait = std::min(wait, entry.rest);
   set_due(note, entry, now + wait);
+}
+
+std::vector<std::string> Rota::waits() const {
+  constexpr uint32_t kLeastFailures = 3;  // Each picks another helper.
+  constexpr size_t kMostNamed = 100;
+  std::vector<std::string> lines;
+  size_t count = 0;
+  for (const auto& [note, entry] : entries_) {
+    if (entry.failures < kLeastFailures || ++count > kMostNamed) continue;
+    lines.push_back(fmt::format("The windows or the expiry of {} must wait: {}",
+                                entry.name.empty() ? note_key(note) : entry.name, entry.problem));
+  }
+  if (count > kMostNamed) lines.push_back(fmt::format("So must those of {} more runs", count - kMostNamed));
+  return lines;
 }
 
 }  // namespace tp::upkeep

@@ -26,6 +26,8 @@ class Rota {
   // The one that is due first. Requires that there is one.
   Assignment take();
   void give_back(const std::string& note, const VisitReport& report, Instant now);
+  // For people: which runs' visits keep failing, and why.
+  [[nodiscard]] std::vector<std::string> waits() const;
 
  private:
   struct Entry {
@@ -35,6 +37,8 @@ class Rota {
     Duration rest{0};
     uint32_t failures = 0;
     bool is_woken = false;
+    std::string name;  // The run's, for messages.
+    std::string problem;
   };
 
   void set_due(const std::string& note, Entry& entry, Instant due);

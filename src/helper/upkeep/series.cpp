@@ -2,22 +2,22 @@
 
 #include "common/format/layout.hpp"
 #include "common/store/owners.hpp"
+#include "common/store/step_digests.hpp"
 #include "helper/node/tidy.hpp"
 #include "helper/upkeep/outputs.hpp"
-#include "results/reader/removal.hpp"
+#include "results/reader/decisions.hpp"
 
 namespace tp::upkeep {
 namespace {
 
-Result<RunInfo> declare_windows(const Run& source, uint32_t length, uint64_t first) {
-  Store& store = source.store();
+Result<RunInfo> declare_windows(Store& store, const Run& source, uint32_t length, uint64_t first) {
   const std::string name = name_of_windows(source.id().name, length);
   const Result<std::string> owner =
       take_name(store, name, source.info().owner).map([](const Ownership& taken) { return taken.owner; });
   if (!owner) return fail(owner.error());
   if (*owner != source.info().owner) return fail(Code::kDenied, "the name '{}' is another user's", name);
-  const uint64_t uid = checksum(bytes_of(serialize(source.id().uid)), length);
-  RunInfo mine{{.id = {name, {}, uid_from(uid)}, .writers = 1}, *owner, source.info().sequence};
+  RunInfo mine{{.id = id_of_windows(source.id(), length), .writers = 1}, *owner, source.info().sequence};
+  const auto uid = static_cast<uint64_t>(mine.declaration.id.uid);
   mine.declaration.attributes = {{kWindowStepsAttribute, {.integers = {length}}},
                                  {kFirstWindowAttribute, {.integers = {static_cast<int64_t>(first)}}}};
   // The windows of an earlier run of the same name may have outlived its folder.
@@ -26,93 +26,239 @@ Result<RunInfo> declare_windows(const Run& source, uint32_t length, uint64_t fir
     mine.declaration.id.run = run;
     Result<RunInfo> declared = declare_run(store, mine);
     if (!declared) return declared;
-    if (declared->declaration.id == mine.declaration.id)
+    if (declared->declaration.id.uid == mine.declaration.id.uid)
       return enlist_if_asked(store, *declared).map([&] { return *declared; });
   }
   return fail(Code::kConflict, "{} is another run", to_string(mine.declaration.id));
 }
 
+// Nothing if its folder is not in the store.
+Result<std::optional<RunInfo>> find_run(Store& store, const RunId& run) {
+  Result<RunInfo> info = read_run_info(store, run);
+  if (!info && info.error().code == Code::kNotFound) return std::nullopt;
+  return info;
+}
+
+// The first `least` of its windows are known to be published.
+Result<> close_windows(Store& store, const Run& source, const Run& target, StepIndex least) {
+  Result<bool> is_finished = has_file(source.store(), layout::finished(source.id()));
+  return is_finished
+      .and_then(
+          [&](bool is) { return is ? target.store().put(layout::finished(target.id()), {}) : Result<>(); })
+      .and_then([&] { return settle_deeds_of_run(store, target.id()); })
+      .and_then([&](const auto& /*deeds*/) { return count_published(target.store(), target.id()); })
+      .and_then([&](StepIndex published) {
+        return mark_closed(target.store(), target.id(), {.published = std::max(least, published)});
+      });
+}
+
+// Those that the run got under a name that it no longer has. If it is a copy, they are the original's.
+Result<> close_former_windows(Store& store, const Run& source, const WindowsHome& home) {
+  const Result<std::optional<RunInfo>> original = find_run(store, home.source);
+  if (!original) return fail(original.error());
+  const Result<std::optional<RunInfo>> info = *original ? std::nullopt : find_run(store, home.target);
+  if (!info || !*info) return info ? Result<>() : fail(info.error());
+  const Run target = borrow_run(store, **info);
+  return target.closed().and_then(
+      [&](bool closed) { return closed ? Result<>() : close_windows(store, source, target, 0); });
+}
+
 }  // namespace
 
-Result<std::optional<Series>> Series::open(const Run& source, uint32_t length, WindowProgress& progress) {
-  Store& store = source.store();
-  const Result<RunInfo> info = progress.target ? read_run_info(store, *progress.target)
-                                               : declare_windows(source, length, progress.next);
-  if (!info && progress.target && info.error().code == Code::kNotFound) return std::nullopt;
+Result<> Series::open(bool may_declare, StepIndex thinned) {
+  const auto home = std::ranges::find(homes_, source_.id(), &WindowsHome::source);
+  const std::optional<RunId> named = home != homes_.end() ? home->target : progress_.target;
+  const Result<std::optional<RunInfo>> info = named ? find_run(store_, *named) : std::nullopt;
   if (!info) return fail(info.error());
-  const Declaration& declaration = info->declaration;
+  if (Result<> taken = *info ? take_target(**info) : Result<>(); !taken) return taken;
+  if (progress_.target) return home == homes_.end() ? take_up_from_note() : Result<>();
+
+  const Result<uint64_t> receipted = count_receipted(source_.store(), source_.id(), length_);
+  if (!receipted) return fail(receipted.error());
+  progress_.next = std::max(*receipted, target_ ? first_ : progress_.next);
+  progress_.target = named;
+  // Under a new name, it gets a run of windows only once another is due.
+  if (!homes_.empty() || *receipted > 0 || !may_declare) return {};
+  return begin_first(thinned);
+}
+
+// A pool that wrote no receipts may have published windows that have been archived since, or are under the
+// run's former name. It deleted a step only after them.
+Result<> Series::begin_first(StepIndex thinned) {
+  const Result<StepIndex> end = thinned_without_receipts(source_.store(), source_.id());
+  if (!end) return fail(end.error());
+  if (*end <= std::max(thinned, progress_.next * length_)) return declare();
+  const Result<std::optional<RunInfo>> there = find_run(store_, id_of_windows(source_.id(), length_));
+  if (!there || *there) return there ? declare() : fail(there.error());
+  const uint64_t last = (*end - 1) / length_;
+  return write_receipt(source_.store(), source_.id(), length_, last, {}).map([&] {
+    progress_.next = last + 1;
+  });
+}
+
+// The source's folder knows of the run before that has a window.
+Result<> Series::declare() {
+  const Result<RunInfo> info = declare_windows(store_, source_, length_, progress_.next);
+  if (!info) return fail(info.error());
+  return take_target(*info)
+      .and_then([&] {
+        return note_windows_home(source_.store(), length_, {source_.id(), target_->id()});
+      })
+      .map([&] {
+        progress_.next = first_;
+        progress_.target = target_->id();
+      });
+}
+
+Result<> Series::take_target(const RunInfo& info) {
+  const Declaration& declaration = info.declaration;
   const auto first = declaration.attributes.find(kFirstWindowAttribute);
   if (first == declaration.attributes.end() || first->second.integers.empty() || declaration.writers == 0)
     return fail(Code::kCorrupt, "{} is no run of windows", to_string(declaration.id));
-  Series series(source, borrow_run(store, *info), length, first->second.integers.front(), progress);
-  if (!progress.target) progress = {series.first_, declaration.id};
-  return series.target_.closed().map([&](bool closed) {
-    series.is_closed_ = closed;
-    return std::optional(std::move(series));
+  const Run target = borrow_run(store_, info);
+  return target.closed().map([&](bool closed) {
+    target_ = target;
+    first_ = first->second.integers.front();
+    is_closed_ = closed;
+    progress_.was_open = !closed;
   });
+}
+
+// The note is from a pool that wrote nothing of windows into the source's folder.
+Result<> Series::take_up_from_note() {
+  Result<> done;
+  if (progress_.next > first_) {
+    done = examine(progress_.next - 1).and_then([&](const WindowReceipt& receipt) {
+      return write_receipt(source_.store(), source_.id(), length_, progress_.next - 1, receipt);
+    });
+  }
+  return done.and_then([&] {
+    return note_windows_home(source_.store(), length_, {source_.id(), *progress_.target});
+  });
+}
+
+Error Series::absence() const {
+  return {Code::kUnavailable,
+          fmt::format("the folder of {} has left the store. Bring it back, or delete or archive this run too",
+                      to_string(*progress_.target))};
+}
+
+Result<> Series::check_is_there() const {
+  return progress_.target && !target_ && progress_.was_open ? fail(absence()) : Result<>();
+}
+
+// What a published window shows of itself now.
+Result<WindowReceipt> Series::examine(uint64_t window) {
+  if (!target_ || window < first_) return {};
+  Store& store = target_->store();
+  const std::string folder = layout::step_folder(target_->id(), window - first_);
+  const Result<std::optional<Manifest>> manifest =
+      read_manifest(store, target_->declaration(), window - first_);
+  if (!manifest || !*manifest) return manifest ? Result<WindowReceipt>() : fail(manifest.error());
+  const Result<std::vector<StoreEntry>> files = store.list(folder);
+  if (!files) return fail(files.error());
+  const Result<bool> is_sound =
+      has_all_files(**manifest, *files) ? true : is_deleted(store, target_->info(), **manifest);
+  if (!is_sound) return fail(is_sound.error());
+  if (!*is_sound) return fail(Code::kCorrupt, "the store has lost a file of {}", folder);
+  WindowReceipt receipt;
+  auto& results = receipt.results.emplace();
+  const WholeStep& whole = *(*manifest)->whole;
+  for (const WholeField& field : whole.fields) {
+    if (!whole.forms[field.form].is_static) results.emplace(field.name, field.level);
+  }
+  return receipt;
 }
 
 // A window in which no step counts takes its turn like any other, and is then deleted.
-Result<bool> Series::settle_if_published(StepIndex index) {
-  Result<bool> published = tidy_if_published(target_.store(), {target_.id(), index});
+Result<bool> Series::settle_if_published(uint64_t window) {
+  const Result<std::optional<WindowReceipt>> known =
+      read_receipt(source_.store(), source_.id(), length_, window);
+  if (!known || *known || !target_) return known.map([](const auto& receipt) { return receipt.has_value(); });
+  const StepRange step{window - first_, window - first_ + 1};
+  Result<bool> published = tidy_if_published(store_, {target_->id(), step.from});
   if (!published || !*published) return published;
-  const Result<std::optional<Manifest>> manifest =
-      read_manifest(target_.store(), target_.declaration(), index);
-  if (!manifest) return fail(manifest.error());
-  if (*manifest && !(*manifest)->whole->fields.empty()) return true;
-  return remove_published(target_, {index, index + 1}, false).map([](const Removed& /*empty*/) {
-    return true;
-  });
+  const Result<WindowReceipt> receipt = examine(window);
+  if (!receipt) return fail(receipt.error());
+  const Result<StepIndex> unneeded = receipt->results && !receipt->results->empty()
+                                         ? step.to
+                                         : first_unneeded(target_->store(), target_->declaration());
+  return unneeded
+      .and_then([&](StepIndex first) {
+        return first <= step.from ? remove_published(*target_, {&step, 1}, false) : Removed();
+      })
+      .and_then([&](const Removed& /*empty*/) {
+        return write_receipt(source_.store(), source_.id(), length_, window, *receipt);
+      })
+      .map([] { return true; });
+}
+
+// A run that has got an earlier name back may have had windows under another meanwhile.
+Result<WindowPlan> Series::plan(StepIndex end) const {
+  const WindowName name{source_.id(), progress_.next * length_, target_->id(), progress_.next - first_};
+  const Result<StepIndex> before =
+      homes_.size() > 1 ? count_published(target_->store(), name.target) : name.index;
+  if (!before) return fail(before.error());
+  if (*before < name.index) {
+    return fail(Code::kConflict,
+                "{} lacks the windows that the run got under another name. Give it that name again",
+                to_string(name.target));
+  }
+  return plan_window(source_, name, end, length_);
 }
 
 Result<std::optional<WindowPlan>> Series::plan_next(StepIndex published, bool are_all) {
-  for (;; ++progress_->next) {
-    const StepIndex first = progress_->next * length_;
+  for (;;) {
+    const StepIndex first = progress_.next * length_;
     if (first + (are_all ? 1 : length_) > published) return std::nullopt;
-    const StepIndex index = progress_->next - first_;
-    const Result<bool> is_there = settle_if_published(index);
+    const Result<bool> is_there = settle_if_published(progress_.next);
     if (!is_there) return fail(is_there.error());
-    if (*is_there) continue;
-    if (is_closed_) return std::nullopt;
-    return plan_window(source_, {source_.id(), first, target_.id(), index},
-                       std::min(first + length_, published), length_)
-        .map([](WindowPlan&& plan) { return std::optional(std::move(plan)); });
+    if (*is_there) {
+      ++progress_.next;
+    } else if (!progress_.target) {
+      if (const Result<> declared = declare(); !declared) return fail(declared.error());
+    } else if (!target_) {
+      return fail(absence());
+    } else if (is_closed_) {
+      return std::nullopt;
+    } else {
+      return plan(std::min(first + length_, published));
+    }
   }
 }
 
 Result<> Series::close() {
-  if (is_closed_) return {};
-  Store& store = target_.store();
-  return has_file(store, layout::finished(source_.id()))
-      .and_then([&](bool finished) {
-        return finished ? store.put(layout::finished(target_.id()), {}) : Result<>();
-      })
-      .and_then([&] { return mark_closed(store, target_.id(), {.published = progress_->next - first_}); })
-      .map([&] { is_closed_ = true; });
+  Result<> done;
+  for (const WindowsHome& home : homes_) {
+    if (done && home.source != source_.id()) done = close_former_windows(store_, source_, home);
+  }
+  if (!done || !target_ || is_closed_) return done;
+  return close_windows(store_, source_, *target_, progress_.next - first_).map([&] {
+    is_closed_ = true;
+    progress_.was_open = false;
+  });
 }
 
-Result<bool> Series::has_results(StepIndex step, const FieldSpec& field, uint32_t level) {
-  const uint64_t window = step / length_;
-  if (window < first_ || window >= progress_->next) return false;
-  if (checked_ != window) {
-    Store& store = target_.store();
-    const Result<std::optional<Manifest>> manifest =
-        read_manifest(store, target_.declaration(), window - first_);
-    if (!manifest) return fail(manifest.error());
-    const Result<std::vector<StoreEntry>> files =
-        store.list(layout::step_folder(target_.id(), window - first_));
-    if (!files) return fail(files.error());
+// A window that is there speaks for itself, so that no snapshot goes while it is damaged.
+Result<StepFacts::Windows> Series::look_up(StepIndex step, const FieldSpec& field, uint32_t level) {
+  if (const uint64_t window = step / length_; checked_ != window) {
+    Result<WindowReceipt> receipt = examine(window);
+    if (receipt && !receipt->results) {
+      receipt = read_receipt(source_.store(), source_.id(), length_, window).map([](const auto& found) {
+        return found.value_or(WindowReceipt());
+      });
+    }
+    if (!receipt) return fail(receipt.error());
     checked_ = window;
-    checked_fields_.clear();
-    if (*manifest && has_all_files(**manifest, *files)) checked_fields_ = (*manifest)->whole->fields;
+    checked_receipt_ = std::move(*receipt);
   }
+  if (!checked_receipt_.results) return StepFacts::Windows::kUnknown;
   for (size_t each = 0; each < field.over_time.windows.size(); ++each) {
-    if (field.over_time.windows[each] != length_) continue;
-    const std::pair wanted(output_name(field, static_cast<Statistic>(each)), level);
-    const auto key = [](const WholeField& result) { return std::pair(result.name, result.level); };
-    if (!std::ranges::binary_search(checked_fields_, wanted, {}, key)) return false;
+    if (field.over_time.windows[each] == length_ &&
+        !checked_receipt_.results->contains({output_name(field, static_cast<Statistic>(each)), level}))
+      return StepFacts::Windows::kNoResult;
   }
-  return true;
+  return StepFacts::Windows::kAveraged;
 }
 
 }  // namespace tp::upkeep

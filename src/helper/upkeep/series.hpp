@@ -1,17 +1,25 @@
-// The run that has another's windows of one length. It has no writer and no ledger. Calls block.
+// A run's windows of one length, and the run that has them, which has no writer and no ledger. Calls block.
 #pragma once
 
-#include "common/store/upkeep_files.hpp"
+#include "common/store/window_receipts.hpp"
 #include "helper/upkeep/plan.hpp"
+#include "helper/upkeep/thinning.hpp"
 
 namespace tp::upkeep {
 
 class Series {
  public:
-  // Declares the run, unless `progress` names it. Nothing if its folder has left the store since. `progress`
-  // must outlive the series, which keeps it up to date.
-  static Result<std::optional<Series>> open(const Run& source, uint32_t length, WindowProgress& progress);
+  // `progress` must outlive the series, which keeps it up to date.
+  Series(Store& store, Run source, uint32_t length, WindowProgress& progress, std::vector<WindowsHome> homes)
+      : store_(store),
+        source_(std::move(source)),
+        length_(length),
+        progress_(progress),
+        homes_(std::move(homes)) {}
 
+  // Finds the run of windows, or declares the source's first. The other calls need it to have succeeded.
+  // The note accounts for the deletions before the step `thinned`.
+  Result<> open(bool may_declare, StepIndex thinned);
   // Passes the windows that are published, and plans the next, if the source's first `published` steps fill
   // it or are all that it will have.
   Result<std::optional<WindowPlan>> plan_next(StepIndex published, bool are_all);
@@ -20,28 +28,31 @@ class Series {
 
   // A user may close it too, which ends its windows.
   [[nodiscard]] bool is_closed() const { return is_closed_; }
-  // Whether the window that has this step of the source is whole in the store, with each result that the
-  // field asks of it.
-  Result<bool> has_results(StepIndex step, const FieldSpec& field, uint32_t level);
+  // An error if its folder has left the store while it was open.
+  [[nodiscard]] Result<> check_is_there() const;
+  // What the window that has this step of the source has made of the field. It must be published.
+  Result<StepFacts::Windows> look_up(StepIndex step, const FieldSpec& field, uint32_t level);
 
  private:
-  Series(Run source, Run target, uint32_t length, uint64_t first, WindowProgress& progress)
-      : source_(std::move(source)),
-        target_(std::move(target)),
-        length_(length),
-        first_(first),
-        progress_(&progress) {}
+  Result<> begin_first(StepIndex thinned);
+  Result<> declare();
+  Result<> take_target(const RunInfo& info);
+  Result<> take_up_from_note();
+  [[nodiscard]] Error absence() const;
+  Result<WindowReceipt> examine(uint64_t window);
+  [[nodiscard]] Result<WindowPlan> plan(StepIndex end) const;
+  Result<bool> settle_if_published(uint64_t window);
 
-  Result<bool> settle_if_published(StepIndex index);
-
+  Store& store_;
   Run source_;
-  Run target_;
   uint32_t length_;
-  uint64_t first_;  // The window that is the target's first step.
-  WindowProgress* progress_;
+  WindowProgress& progress_;
+  std::vector<WindowsHome> homes_;
+  std::optional<Run> target_;  // Unless it is away, or not declared.
+  uint64_t first_ = 0;         // The window that is the target's first step.
   bool is_closed_ = false;
-  std::optional<uint64_t> checked_;  // The window that has_results() has last looked at, and its fields.
-  std::vector<WholeField> checked_fields_;
+  std::optional<uint64_t> checked_;  // The window that look_up() has last looked at, and what it has.
+  WindowReceipt checked_receipt_;
 };
 
 }  // namespace tp::upkeep

@@ -5,8 +5,6 @@
 namespace tp::upkeep {
 namespace {
 
-std::shared_ptr<Store> borrowed(Store& store) { return {std::shared_ptr<Store>(), &store}; }
-
 Result<std::shared_ptr<const Manifest>> published_manifest(Store& store, const Declaration& run,
                                                            StepIndex index) {
   Result<std::optional<Manifest>> manifest = read_manifest(store, run, index);
@@ -18,19 +16,17 @@ Result<std::shared_ptr<const Manifest>> published_manifest(Store& store, const D
 
 }  // namespace
 
-Run borrow_run(Store& store, RunInfo info) { return {borrowed(store), std::move(info)}; }
-
 Result<Source> Source::open(const Run& run) {
   Store& store = run.store();
-  Source source;
-  source.store_ = borrowed(store);
+  Source source(run);
+  source.store_ = borrow_store(store);
   source.info_ = std::make_shared<const RunInfo>(run.info());
   source.attributes_ = std::make_shared<AttributeHistory>(store, run.id());
   Result<Marks> marks = read_marks(store, run.id());
   if (!marks) return fail(marks.error());
   const Result<StepRange> cleared = marks->has_intact ? StepRange{} : cleared_steps(store, run.info());
   if (!cleared) return fail(cleared.error());
-  marks->deleted.push_back(*cleared);
+  marks->add({&*cleared, 1});
   source.marks_ = std::move(*marks);
   const Result<StepIndex> unneeded = first_unneeded(store, run.declaration());
   if (!unneeded) return fail(unneeded.error());

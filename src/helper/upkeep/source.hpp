@@ -1,12 +1,9 @@
 // A run's steps by their indexes, with no request that grows with the run. Thread-safe. Calls block.
 #pragma once
 
-#include "results/reader/run.hpp"
+#include "results/reader/reader.hpp"
 
 namespace tp::upkeep {
-
-// The store must outlive the run.
-Run borrow_run(Store& store, RunInfo info);
 
 class Source {
  public:
@@ -18,6 +15,9 @@ class Source {
   [[nodiscard]] bool has_static_fields() const { return first_ != nullptr; }
 
  private:
+  explicit Source(Run run) : run_(std::move(run)) {}
+
+  Run run_;  // Owns the store.
   std::shared_ptr<Store> store_;
   std::shared_ptr<const RunInfo> info_;
   std::shared_ptr<AttributeHistory> attributes_;

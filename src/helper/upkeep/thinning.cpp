@@ -2,118 +2,125 @@
 
 #include <cmath>
 
-#include "common/store/step_digests.hpp"
-#include "results/reader/removal.hpp"
-
 namespace tp::upkeep {
 namespace {
 
-// In a store that has no room even for the digests, making room comes first.
-Result<Removed> delete_steps(const Run& run, const StepRange& steps, bool are_oldest) {
-  const Result<> kept = run.store().overlap(steps.to - steps.from, [&](size_t at) {
-    return keep_step_digests(run.store(), run.declaration(), steps.from + at);
-  });
-  if (!kept && kept.error().code != Code::kNoSpace) return fail(kept.error());
-  return remove_published(run, steps, are_oldest);
-}
+using Content = StepFacts::Content;
+using Windows = StepFacts::Windows;
 
-Result<bool> may_drop(const Step& step, std::map<uint32_t, Series>& series) {
-  for (const OwnField& field : fields_in(step)) {
-    if (field.entry->manifest != &step.manifest()) continue;
-    if (!field.spec->over_time.drops_snapshots) return false;
-    for (const uint32_t length : field.spec->over_time.windows) {
-      if (length == 0) continue;
-      if (!series.contains(length)) return false;
-      Result<bool> has = series.at(length).has_results(step.manifest().step, *field.spec, field.entry->level);
-      if (!has || !*has) return has;
-    }
-  }
-  return true;
-}
+// A step that is dated later than now by this much was dated by a wrong clock.
+constexpr int64_t kMostClockLeadMs = 60'000;
 
 int64_t expires_at(const Expiry& rule, int64_t published_unix_ms) {
+  if (rule.after_seconds == 0) return INT64_MIN;
   return std::min(published_unix_ms, INT64_MAX / 2) +
          static_cast<int64_t>(std::ceil(1000 * rule.after_seconds));
 }
 
-// The oldest of the last `count` steps that are there, and have a field due.
-Result<StepIndex> oldest_to_keep(const Run& run, StepIndex published, uint64_t count) {
-  if (count == 0 || count >= published) return count == 0 ? published : 0;
-  return read_marks(run.store(), run.id()).map([&](const Marks& marks) {
-    StepIndex step = published;
-    for (uint64_t left = count; left > 0 && step > 0;) {
-      --step;
-      if (!marks.cover(step) && run.declaration().blocks_in(step) > 0) --left;
-    }
-    return step;
-  });
+void append_step(std::vector<StepRange>& ranges, StepIndex step) {
+  if (ranges.empty() || ranges.back().to != step) ranges.push_back({step, step});
+  ++ranges.back().to;
 }
+
+void lower(std::optional<int64_t>& least, int64_t value) { least = std::min(least.value_or(value), value); }
+
+class Thinner {
+ public:
+  Thinner(const UpkeepNote& note, const RunFacts& facts)
+      : facts_(facts), drops_(note.has_drops && !note.windows.empty()), thinning_{.note = note} {}
+
+  Thinning decide() && {
+    std::erase_if(note_.lasting, [&](const StepRange& steps) { return steps.to <= note_.expired; });
+    if (drops_) note_.dropped = walk(note_.dropped, &Thinner::drop);
+    if (std::ranges::any_of(facts_.rules, [](const Expiry& rule) { return rule.keep_last > 0; }))
+      note_.counted = walk(std::max(note_.counted, note_.expired), &Thinner::count);
+    if (std::ranges::any_of(facts_.rules, &Expiry::is_set)) walk(note_.expired, &Thinner::expire);
+    return std::move(thinning_);
+  }
+
+ private:
+  // Gives the first step that is not passed.
+  StepIndex walk(StepIndex from, bool (Thinner::*passes)(StepIndex, const StepFacts&)) {
+    const StepIndex stop = std::min(note_.scanned, from + kMostStepsInAVisit);
+    for (StepIndex index = from; index < stop; ++index) {
+      const std::optional<StepFacts> step = facts_.step(index);
+      if (!step || !(this->*passes)(index, *step)) return index;
+    }
+    thinning_.has_more |= stop < note_.scanned && (passes != &Thinner::expire || note_.expired > from);
+    return stop;
+  }
+
+  [[nodiscard]] bool was_counted(StepIndex index) const {
+    const auto steps = std::ranges::upper_bound(note_.lasting, index, {}, &StepRange::to);
+    return steps != note_.lasting.end() && steps->has(index);
+  }
+
+  // One that is gone is deleted again, since that may have been interrupted.
+  bool drop(StepIndex index, const StepFacts& step) {
+    if (step.content == Content::kLasting || was_counted(index)) return true;
+    if (step.windows == Windows::kAveraged) append_step(thinning_.drops, index);
+    return step.windows != Windows::kPending;
+  }
+
+  // A step is one of the last only if it will stay. `rm` may take it, but then takes all older ones too.
+  bool count(StepIndex index, const StepFacts& step) {
+    if (drops_ && step.windows == Windows::kPending) return false;
+    if (step.content == Content::kLasting || (step.content == Content::kEmpty && !drops_) ||
+        (step.content == Content::kSnapshots && step.windows == Windows::kNoResult))
+      append_step(note_.lasting, index);
+    return true;
+  }
+
+  [[nodiscard]] bool has_later_steps(StepIndex index, const StepFacts& step, uint64_t wanted) const {
+    // A run that has asked for no window yet may never drop them. They push out only each other.
+    uint64_t later = step.content == Content::kSnapshots && !drops_ ? note_.scanned - index - 1 : 0;
+    if (later >= wanted) return true;
+    later = 0;
+    for (auto steps = note_.lasting.rbegin(); steps != note_.lasting.rend() && later < wanted; ++steps)
+      later += steps->to - std::clamp(index + 1, steps->from, steps->to);
+    return later >= wanted;
+  }
+
+  bool expire(StepIndex index, const StepFacts& step) {
+    if (step.content == Content::kGone) {
+      if (note_.expired == index) ++note_.expired;
+      return true;
+    }
+    std::optional<int64_t> due;
+    for (const Expiry& rule : facts_.rules) {
+      if (rule.is_set() && has_later_steps(index, step, rule.keep_last))
+        lower(due, expires_at(rule, step.published_unix_ms));
+    }
+    if (!due) return false;
+    const bool is_due = *due <= facts_.now.earliest_unix_ms;
+    if (!is_due) lower(thinning_.due_unix_ms, *due);
+    if (step.windows == Windows::kPending) {
+      thinning_.is_held = is_due;
+      return false;
+    }
+    if (is_due) note_.expired = index + 1;
+    // Only a later step can show that one with a false date is old.
+    return is_due || step.published_unix_ms > facts_.now.latest_unix_ms + kMostClockLeadMs;
+  }
+
+  const RunFacts& facts_;
+  bool drops_;
+  Thinning thinning_;
+  UpkeepNote& note_ = thinning_.note;
+};
 
 }  // namespace
 
-Result<Thinned> drop_snapshots(const Run& run, std::map<uint32_t, Series>& series, StepIndex end,
-                               UpkeepNote& note) {
-  if (note.dropped >= end) return {};
-  const Result<Source> source = Source::open(run);
-  if (!source) return fail(source.error());
-  if (source->has_static_fields()) note.dropped = std::max<StepIndex>(note.dropped, 1);
-  const StepIndex stop = std::min(end, note.dropped + kMostStepsInAVisit);
-  Thinned thinned{.has_more = stop < end};
-  for (StepIndex index = note.dropped; index <= stop; ++index) {
-    const Result<bool> goes =
-        index == stop ? false : source->step(index).and_then([&](const std::optional<Step>& step) {
-          return step ? may_drop(*step, series) : true;
-        });
-    if (!goes && !is_damage(goes.error())) return fail(goes.error());
-    if (goes.value_or(false)) continue;
-    const Result<Removed> removed = delete_steps(run, {note.dropped, index}, false);
-    if (!removed) return fail(removed.error());
-    thinned.steps += removed->steps;
-    note.dropped = std::min(index + 1, stop);
-  }
-  return thinned;
+Thinning decide_thinning(const UpkeepNote& note, const RunFacts& facts) {
+  return Thinner(note, facts).decide();
 }
 
-Result<Thinned> expire_steps(const Run& run, const Expiry& rule, const Horizon& now, UpkeepNote& note) {
-  const Result<StepIndex> kept = oldest_to_keep(run, now.counted, rule.keep_last);
-  if (!kept) return fail(kept.error());
-  const StepIndex end = std::min(now.needed, *kept);
-  if (note.expired >= end) return {};
-  const StepIndex stop = std::min(end, note.expired + kMostStepsInAVisit);
-  Thinned thinned;
-  StepIndex old = rule.after_seconds > 0 ? note.expired : stop;
-  for (StepIndex index = old; index < stop && !thinned.due_unix_ms; ++index) {
-    const Result<std::optional<Manifest>> manifest = read_unchecked_manifest(run.store(), run.id(), index);
-    if (!manifest && !is_damage(manifest.error())) return fail(manifest.error());
-    if (!manifest) continue;  // Only a later step can show that it is old.
-    if (!*manifest) {
-      old += old == index ? 1 : 0;
-      continue;
-    }
-    const int64_t due = expires_at(rule, (*manifest)->published_unix_ms);
-    if (due > now.unix_ms) thinned.due_unix_ms = due;
-    if (due <= now.unix_ms) old = index + 1;
+std::optional<int64_t> run_expires_at(const Rules& rules, int64_t ended_unix_ms) {
+  std::optional<int64_t> due;
+  for (const Expiry& rule : rules) {
+    if (rule.is_set() && rule.keep_last == 0) lower(due, expires_at(rule, ended_unix_ms));
   }
-  if (old == note.expired) return thinned;
-  const Result<Removed> removed =
-      first_unneeded(run.store(), run.declaration()).and_then([&](StepIndex first) {
-        return delete_steps(run, {std::max(first, note.expired), old}, true);
-      });
-  if (!removed || removed->unrecorded) return fail(removed ? *removed->unrecorded : removed.error());
-  note.expired = old;
-  return Thinned{removed->steps, old == stop && stop < end, thinned.due_unix_ms};
-}
-
-Result<Thinned> expire_run(const Run& run, const Expiry& rule, int64_t unix_ms, UpkeepNote& note) {
-  const int64_t due = expires_at(rule, note.ended_unix_ms.emplace(note.ended_unix_ms.value_or(unix_ms)));
-  if (due > unix_ms) return Thinned{.due_unix_ms = due};
-  // Not a namesake that has come since the visit began.
-  return read_run_info(run.store(), run.id())
-      .and_then([&](const RunInfo& /*same*/) { return read_newest_snapshot(run.store(), run.id()); })
-      .and_then([&](const StoredSnapshot& last) {
-        return last.snapshot.blocks.empty() ? remove_run(run) : Removed();
-      })
-      .map([](const Removed& rest) { return Thinned{rest.steps}; });
+  return due;
 }
 
 }  // namespace tp::upkeep

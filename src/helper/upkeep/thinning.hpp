@@ -1,33 +1,57 @@
-// Which steps the pool deletes. Both calls block, look at a bounded number of steps, and move the note on
-// only past steps whose files are gone, so that an interrupted deletion is finished.
+// Which steps the pool deletes. No I/O. A step is passed only on what is known of it, so facts that are
+// missing or old make less go, and never more.
 #pragma once
 
-#include "helper/upkeep/series.hpp"
+#include "common/store/upkeep_files.hpp"
+#include "helper/upkeep/time_of_day.hpp"
 
 namespace tp::upkeep {
 
 constexpr StepIndex kMostStepsInAVisit = 512;
 
-struct Thinned {
-  uint64_t steps = 0;
+struct StepFacts {
+  enum class Content : uint8_t {
+    kGone,       // Its deletion has begun.
+    kNothing,    // No field was due, or it is a window in which nothing counts.
+    kEmpty,      // Its writers have ended it with no field.
+    kSnapshots,  // All its fields have `drop_snapshots`.
+    kLasting,
+  };
+  // Of several windows, the highest counts.
+  enum class Windows : uint8_t {
+    kAveraged,  // Each is published, with all the results that the step asks of it.
+    kUnknown,   // One is published, and nothing tells what it had.
+    kNoResult,  // One is published without such a result.
+    kPending,
+  };
+
+  Content content = Content::kGone;
+  Windows windows = Windows::kAveraged;
+  int64_t published_unix_ms = 0;
+};
+
+// The run's own and its owner's.
+using Rules = std::array<Expiry, 2>;
+
+struct RunFacts {
+  Rules rules;
+  TimeOfDay now;
+  std::function<std::optional<StepFacts>(StepIndex)> step;  // Nothing unless all of it could be read.
+};
+
+struct Thinning {
+  std::vector<StepRange> drops;
+  // The note once those are deleted, and every step before its `expired`. Each of these two cursors holds by
+  // itself.
+  UpkeepNote note;
   bool has_more = false;               // It stopped at the limit.
+  bool is_held = false;                // The next step would expire, but for a window.
   std::optional<int64_t> due_unix_ms;  // When the next step grows too old.
 };
 
-// Deletes those before `end` whose fields all have `drop_snapshots`, and all their results in `series`.
-Result<Thinned> drop_snapshots(const Run& run, std::map<uint32_t, Series>& series, StepIndex end,
-                               UpkeepNote& note);
+Thinning decide_thinning(const UpkeepNote& note, const RunFacts& facts);
 
-struct Horizon {
-  StepIndex needed = 0;   // No step from this one on may go.
-  StepIndex counted = 0;  // The last steps are counted back from here.
-  int64_t unix_ms = 0;
-};
-
-Result<Thinned> expire_steps(const Run& run, const Expiry& rule, const Horizon& now, UpkeepNote& note);
-
-// For a closed run whose steps have all expired, by a rule that keeps none. Steps that were deleted early
-// count as expired, so this checks the run's own age. It stays if it has blocks that can be salvaged.
-Result<Thinned> expire_run(const Run& run, const Expiry& rule, int64_t unix_ms, UpkeepNote& note);
+// When a closed run whose steps have all expired is too old itself. Nothing unless a rule keeps no step.
+std::optional<int64_t> run_expires_at(const Rules& rules, int64_t ended_unix_ms);
 
 }  // namespace tp::upkeep

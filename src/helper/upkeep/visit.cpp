@@ -1,18 +1,22 @@
 #include "helper/upkeep/visit.hpp"
 
 #include "helper/upkeep/window_step.hpp"
+#include "results/reader/decisions.hpp"
+#include "results/reader/unpublished.hpp"
 
 namespace tp::upkeep {
 
 void Visit::begin() {
   if (!went_well(open_run()) || !run_) return;
   went_well(scan());
+  Result<WindowsHomes> homes = read_windows_homes(run_->store(), run_->id());
+  if (!went_well(homes)) return run_.reset();
+  // The steps that asked for them may all be gone.
+  for (const auto& [length, of_length] : *homes) note_.windows.try_emplace(length);
   for (auto& [length, progress] : note_.windows) {
-    Result<std::optional<Series>> opened =
-        is_deleted_ && !progress.target ? std::nullopt : Series::open(*run_, length, progress);
-    if (!went_well(opened)) continue;
-    if (!*opened || (*opened)->is_closed() || is_deleted_) ended_.insert(length);
-    if (*opened) series_.emplace(length, std::move(**opened));
+    Series series(store_, *run_, length, progress, std::move((*homes)[length]));
+    if (went_well(series.open(!is_deleted_, std::max(note_.dropped, note_.expired))))
+      series_.emplace(length, std::move(series));
   }
 }
 
@@ -32,38 +36,48 @@ Result<> Visit::open_run() {
 }
 
 Result<> Visit::scan() {
+  Store& store = run_->store();
+  const RunId& id = run_->id();
   const Result<bool> closed = run_->closed();  // First, so that no step comes after the count.
   const Result<bool> deleted = closed == true ? run_->deleted() : closed;
   if (!deleted) return fail(deleted.error());
   report_.is_open = !*closed;
   has_all_steps_ = is_deleted_ = *deleted;
   if (is_deleted_) return {};
-  const Result<std::optional<Closing>> closing = *closed ? read_closing(store_, note_.run) : std::nullopt;
+  const Result<std::optional<Closing>> closing = *closed ? read_closing(store, id) : std::nullopt;
   if (!closing) return fail(closing.error());
   const Result<StepIndex> published =
-      find_published(store_, note_.run, std::max(note_.scanned, closing->value_or(Closing()).published));
+      find_published(store, id, std::max(note_.scanned, closing->value_or(Closing()).published));
   if (!published) return fail(published.error());
-  const Declaration& declaration = run_->declaration();
-  if (declaration.writers == 0) {
-    note_wishes(declaration.fields, 0);
+  if (run_->declaration().writers == 0) {
+    note_wishes(run_->declaration().fields, 0);
     note_.scanned = *published;
   }
-  std::vector<std::vector<FieldSpec>> forms(std::min(*published - note_.scanned, kMostStepsInAVisit));
-  Result<> read = store_.overlap(forms.size(), [&](size_t at) -> Result<> {
-    Result<std::optional<Manifest>> manifest = read_manifest(store_, declaration, note_.scanned + at);
-    if (manifest && *manifest) forms[at] = std::move((*manifest)->whole->forms);
-    // A window that has a damaged step says so itself.
-    return manifest || is_damage(manifest.error()) ? Result<>() : fail(manifest.error());
-  });
-  if (!read) return read;
-  for (const std::vector<FieldSpec>& of_step : forms) note_wishes(of_step, note_.scanned++);
-  has_all_steps_ = *closed && note_.scanned == *published;
-  if (has_all_steps_ && note_.scanned > 0 && !note_.ended_unix_ms) {
-    const Result<std::optional<Manifest>> last =
-        read_unchecked_manifest(store_, note_.run, note_.scanned - 1);
+  if (Result<> read = note_.scanned < *published ? scan_whole_steps(*published) : Result<>(); !read)
+    return read;
+  if (*closed && note_.scanned == *published && note_.scanned > 0 && !note_.ended_unix_ms) {
+    const Result<std::optional<Manifest>> last = read_unchecked_manifest(store, id, note_.scanned - 1);
+    if (!last && !is_damage(last.error())) return fail(last.error());
     if (last && *last) note_.ended_unix_ms = (*last)->published_unix_ms;
   }
+  has_all_steps_ = *closed && note_.scanned == *published;
   return {};
+}
+
+// It stops before a damaged step, which may ask for any window.
+Result<> Visit::scan_whole_steps(StepIndex published) {
+  const Result<Source> source = Source::open(*run_);
+  if (!source) return fail(source.error());
+  std::vector<Result<std::vector<FieldSpec>>> forms(std::min(published - note_.scanned, kMostStepsInAVisit));
+  Result<> read = store_.overlap(forms.size(), [&](size_t at) {
+    forms[at] = source->step(note_.scanned + at).map([](const std::optional<Step>& step) {
+      return step ? step->manifest().whole->forms : std::vector<FieldSpec>();
+    });
+    return forms[at] || is_damage(forms[at].error()) ? Result<>() : fail(forms[at].error());
+  });
+  for (auto of_step = forms.begin(); read && of_step != forms.end(); ++of_step)
+    read = of_step->map([&](const std::vector<FieldSpec>& fields) { note_wishes(fields, note_.scanned++); });
+  return read;
 }
 
 void Visit::note_wishes(std::span<const FieldSpec> fields, StepIndex step) {
@@ -89,16 +103,25 @@ const WindowPlan* Visit::next_window() {
   return nullptr;
 }
 
-void Visit::publish(Result<WindowResult> result, int64_t unix_ms) {
-  const Result<> done = std::move(result).and_then(
-      [&](WindowResult&& all) { return publish_window(store_, *plan_, std::move(all), unix_ms); });
-  if (done) {
+void Visit::publish(Result<WindowResult> result, const TimeOfDay& now) {
+  const Result<bool> done = std::move(result).and_then([&](WindowResult&& all) {
+    return with_a_second_clock(store_, now).and_then([&](const TimeOfDay& time) {
+      return publish_window(store_, *plan_, std::move(all), time.latest_unix_ms);
+    });
+  });
+  if (done == true) {
     ++report_.windows;
     return;
   }
+  if (done) {  // The next visit finds out who has stopped it.
+    report_.has_moved = true;
+    stalled_.insert(planned_);
+    return;
+  }
   // It is no problem if a rival has published the window meanwhile, or `rm` has taken some of its steps.
-  const Result<std::optional<WindowPlan>> now = series_.at(planned_).plan_next(note_.scanned, has_all_steps_);
-  if (now && (!*now || (*now)->name.index != plan_->name.index || (*now)->steps_of != plan_->steps_of)) {
+  const Result<std::optional<WindowPlan>> next =
+      series_.at(planned_).plan_next(note_.scanned, has_all_steps_);
+  if (next && (!*next || (*next)->name.index != plan_->name.index || (*next)->steps_of != plan_->steps_of)) {
     report_.has_moved = true;
     return;
   }
@@ -106,52 +129,158 @@ void Visit::publish(Result<WindowResult> result, int64_t unix_ms) {
   stalled_.insert(planned_);
 }
 
-StepIndex Visit::first_needed() const {
-  StepIndex first = note_.scanned;
-  for (const auto& [length, progress] : note_.windows) {
-    if (!ended_.contains(length)) first = std::min(first, progress.next * length);
-  }
-  return first;
+bool Visit::has_ended(uint32_t length) const {
+  return series_.contains(length) && series_.at(length).is_closed();
 }
 
-Result<Visit::Rules> Visit::read_rules() const {
-  return expiry_of_run(store_, run_->declaration()).and_then([&](const Expiry& own) {
+// A step waits for a window that it does not ask for too, unless that will never come.
+Result<StepFacts> Visit::facts_of(const Step& step) {
+  using Content = StepFacts::Content;
+  const StepIndex index = step.manifest().step;
+  const auto is_pending = [&](uint32_t length) {
+    return !series_.contains(length) || index / length >= note_.windows.at(length).next;
+  };
+  const bool has_writers = step.manifest().whole && !is_name_of_windows(note_.run.name);
+  StepFacts facts{.content = has_writers ? Content::kEmpty : Content::kNothing,
+                  .published_unix_ms = step.manifest().published_unix_ms};
+  for (const auto& [length, progress] : note_.windows) {
+    if (is_pending(length) && !has_ended(length)) facts.windows = StepFacts::Windows::kPending;
+  }
+  std::vector<OwnField> fields = fields_in(step);
+  std::erase_if(fields, [&](const OwnField& field) { return field.spec->is_static && index > 0; });
+  for (const OwnField& field : fields) {
+    const OverTime& wish = field.spec->over_time;
+    const bool may_go = wish.drops_snapshots && !field.spec->is_static;
+    facts.content = std::max(facts.content, may_go ? Content::kSnapshots : Content::kLasting);
+    if (std::ranges::any_of(wish.windows, [&](uint32_t length) { return length > 0 && is_pending(length); }))
+      facts.windows = StepFacts::Windows::kPending;
+  }
+  if (facts.content != Content::kSnapshots || facts.windows == StepFacts::Windows::kPending) return facts;
+  for (const OwnField& field : fields) {
+    for (const uint32_t length : field.spec->over_time.windows) {
+      if (length == 0) continue;
+      const Result<StepFacts::Windows> found =
+          series_.at(length).look_up(index, *field.spec, field.entry->level);
+      if (!found) return fail(found.error());
+      facts.windows = std::max(facts.windows, *found);
+    }
+  }
+  return facts;
+}
+
+Result<Rules> Visit::read_rules() const {
+  return expiry_of_run(run_->store(), run_->declaration()).and_then([&](const RunRule& own) {
     return expiry_of_user(store_, run_->info().owner).map([&](const Expiry& owners) {
-      return Rules{own, owners};
+      return Rules{own.expiry, owners};
     });
   });
 }
 
-void Visit::thin(const Rules& rules, int64_t unix_ms) {
-  const auto count = [&](const Result<Thinned>& thinned) {
-    if (!went_well(thinned)) return;
-    report_.deleted += thinned->steps;
-    report_.is_over &= !thinned->has_more && !thinned->due_unix_ms;
-    if (thinned->due_unix_ms)
-      report_.due_in_ms = std::min(report_.due_in_ms.value_or(INT64_MAX), *thinned->due_unix_ms - unix_ms);
+Thinning Visit::decide(const Rules& rules, const TimeOfDay& now) {
+  std::optional<Result<Source>> source;
+  std::map<StepIndex, std::optional<StepFacts>> known;
+  const auto look_at = [&](StepIndex index) {
+    const auto [entry, is_new] = known.try_emplace(index);
+    if (!is_new) return entry->second;
+    if (!source) source = Source::open(*run_);
+    const Result<StepFacts> facts =
+        source->and_then([&](const Source& steps) { return steps.step(index); })
+            .and_then([&](const std::optional<Step>& step) { return step ? facts_of(*step) : StepFacts(); });
+    if (went_well(facts)) entry->second = *facts;
+    return entry->second;
   };
-  if (note_.has_drops && !series_.empty()) count(drop_snapshots(*run_, series_, first_needed(), note_));
-  // A snapshot that is about to be dropped must not take the place of a step that is to be kept.
-  const StepIndex lasting = note_.has_drops && !series_.empty() ? note_.dropped : note_.scanned;
-  for (const Expiry& rule : rules) {
-    if (rule.is_set()) count(expire_steps(*run_, rule, {first_needed(), lasting, unix_ms}, note_));
-  }
-  if (!has_all_steps_ || !report_.problem.empty() || note_.expired == 0 || note_.expired < note_.scanned)
-    return;
-  for (const Expiry& rule : rules) {
-    if (rule.is_set() && rule.keep_last == 0) count(expire_run(*run_, rule, unix_ms, note_));
-  }
+  return decide_thinning(note_, {rules, now, look_at});
 }
 
-VisitReport Visit::end(int64_t unix_ms) {
-  if (!run_) return report_;
-  report_.is_over = has_all_steps_ && first_needed() == note_.scanned;
-  for (auto& [length, series] : series_) {
-    if (has_all_steps_ && (is_deleted_ || note_.windows.at(length).next * length >= note_.scanned))
-      went_well(series.close());
+// False if the next visit must look again.
+Result<bool> Visit::expire(const Rules& rules, uint8_t kind, const StepRange& steps) {
+  const auto are_the_same = [&] { return read_rules().map([&](const Rules& now) { return now == rules; }); };
+  const Result<std::optional<Removed>> removed =
+      do_if(store_, {kind, run_->id(), run_->info().owner, steps}, are_the_same);
+  if (!removed) return fail(removed.error());
+  if (!*removed) {
+    report_.has_moved = true;
+    report_.is_over = false;
+    return false;
   }
-  const Result<Rules> rules = read_rules();
-  if (went_well(rules) && !is_deleted_) thin(*rules, unix_ms);
+  if ((*removed)->unrecorded) return fail(*(*removed)->unrecorded);
+  report_.deleted += (*removed)->steps;
+  return true;
+}
+
+void Visit::come_back_at(int64_t unix_ms, const TimeOfDay& now) {
+  report_.is_over = false;
+  // While clocks differ, the one that is behind may be put right at any time.
+  const int64_t most = now.latest_unix_ms > now.earliest_unix_ms ? kLongestDoubtMs : INT64_MAX;
+  report_.due_in_ms = std::min(most, unix_ms - now.earliest_unix_ms);
+}
+
+// The note moves on only past steps whose files are gone, so that an interrupted deletion is finished.
+Result<> Visit::thin(const Rules& rules, const TimeOfDay& now) {
+  Thinning thinning = decide(rules, now);
+  note_.counted = thinning.note.counted;
+  note_.lasting = std::move(thinning.note.lasting);
+  report_.is_over &= !thinning.has_more;
+  if (thinning.due_unix_ms) come_back_at(*thinning.due_unix_ms, now);
+  if (const Result<Removed> dropped = remove_published(*run_, thinning.drops, false); went_well(dropped)) {
+    report_.deleted += dropped->steps;
+    note_.dropped = thinning.note.dropped;
+  }
+  if (const StepIndex end = thinning.note.expired; end > note_.expired) {
+    const Result<bool> done =
+        first_unneeded(run_->store(), run_->declaration()).and_then([&](StepIndex first) {
+          return expire(rules, Deed::kExpireSteps, {std::max(first, note_.expired), end});
+        });
+    if (!done) return fail(done.error());
+    if (*done) note_.expired = end;
+  }
+  for (const auto& [length, progress] : note_.windows) {
+    if (!thinning.is_held || !has_ended(length) || progress.next * length > note_.expired) continue;
+    return fail(Code::kClosed,
+                "{} is closed, so the steps that lack their window there do not expire. Delete them with "
+                "`tidepool rm`, or end the rule",
+                name_of_windows(note_.run.name, length));
+  }
+  const bool is_bare = report_.is_over && note_.expired > 0 && note_.expired == note_.scanned;
+  return is_bare && report_.problem.empty() ? expire_run(rules, now) : Result<>();
+}
+
+// Steps that were deleted early count as expired, so this goes by the run's own age.
+Result<> Visit::expire_run(const Rules& rules, const TimeOfDay& now) {
+  const int64_t ended = note_.ended_unix_ms.value_or(now.latest_unix_ms);
+  const std::optional<int64_t> due = run_expires_at(rules, ended);
+  if (!due) return {};
+  note_.ended_unix_ms = ended;
+  if (*due > now.earliest_unix_ms) {
+    come_back_at(*due, now);
+    return {};
+  }
+  return has_anything_to_salvage(*run_)
+      .and_then([&](bool has) { return has ? true : expire(rules, Deed::kExpireRun, {}); })
+      .map([](bool /*is_done*/) {});
+}
+
+VisitReport Visit::end(const TimeOfDay& now) {
+  if (!run_) return report_;
+  for (auto& [length, series] : series_) {
+    if (!has_all_steps_ || (!is_deleted_ && note_.windows.at(length).next * length < note_.scanned)) continue;
+    went_well(series.close());
+    if (!is_deleted_) went_well(series.check_is_there());
+  }
+  report_.is_over = has_all_steps_ && std::ranges::all_of(note_.windows, [&](const auto& windows) {
+                      return is_deleted_ || has_ended(windows.first) ||
+                             windows.second.next * windows.first >= note_.scanned;
+                    });
+  const Result<Rules> rules = is_deleted_ ? Rules() : read_rules();
+  if (is_deleted_) {
+    went_well(remove_remains(*run_));
+  } else if (went_well(rules)) {
+    const bool ages = std::ranges::any_of(*rules, [](const Expiry& rule) { return rule.after_seconds > 0; });
+    went_well((ages ? with_a_second_clock(store_, now) : now).and_then([&](const TimeOfDay& time) {
+      return thin(*rules, time);
+    }));
+  }
+  if (report_.is_over && report_.problem.empty()) went_well(settle_deeds_of_run(store_, run_->id()));
   report_.is_over &= report_.problem.empty();
   const bool has_moved = report_.has_moved || report_.windows > 0 || serialize(note_) != saved_;
   const bool is_saved = went_well(save(rules));
@@ -163,7 +292,7 @@ VisitReport Visit::end(int64_t unix_ms) {
 Result<> Visit::save(const Result<Rules>& rules) {
   if (report_.is_over) {
     // Whoever has changed a rule meanwhile has found the note there, and relies on it.
-    if (Result<> removed = store_.remove(key_); !removed) return removed;
+    if (Result<> removed = store_.remove(key_); !removed || is_deleted_) return removed;
     const Result<Rules> now = read_rules();
     if (now && *now == *rules) return {};
     report_.is_over = false;

@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "helper/upkeep/thinning.hpp"
+#include "helper/upkeep/series.hpp"
 
 namespace tp::upkeep {
 
@@ -33,12 +33,12 @@ class Visit {
   void begin();
   // Null if none is due. It is valid until the next call of this.
   const WindowPlan* next_window();
-  void publish(Result<WindowResult> result, int64_t unix_ms);
+  void publish(Result<WindowResult> result, const TimeOfDay& now);
   // Deletes what is due at that time, and saves the note.
-  VisitReport end(int64_t unix_ms);
+  VisitReport end(const TimeOfDay& now);
 
  private:
-  using Rules = std::array<Expiry, 2>;
+  static constexpr int64_t kLongestDoubtMs = 60'000;
 
   // Keeps the first problem for the report. One part's trouble stops no other.
   bool went_well(const auto& outcome) {
@@ -47,10 +47,17 @@ class Visit {
   }
   Result<> open_run();
   Result<> scan();
+  Result<> scan_whole_steps(StepIndex published);
   void note_wishes(std::span<const FieldSpec> fields, StepIndex step);
-  [[nodiscard]] StepIndex first_needed() const;
+  // Whether there will be no more windows of this length.
+  [[nodiscard]] bool has_ended(uint32_t length) const;
+  Result<StepFacts> facts_of(const Step& step);
   [[nodiscard]] Result<Rules> read_rules() const;
-  void thin(const Rules& rules, int64_t unix_ms);
+  Thinning decide(const Rules& rules, const TimeOfDay& now);
+  Result<bool> expire(const Rules& rules, uint8_t kind, const StepRange& steps);
+  void come_back_at(int64_t unix_ms, const TimeOfDay& now);
+  Result<> thin(const Rules& rules, const TimeOfDay& now);
+  Result<> expire_run(const Rules& rules, const TimeOfDay& now);
   Result<> save(const Result<Rules>& rules);
 
   Store& store_;
@@ -61,10 +68,9 @@ class Visit {
   std::string saved_;  // The note as the store has it.
   std::optional<Run> run_;
   bool is_deleted_ = false;
-  bool has_all_steps_ = false;  // The run is closed, and the note has scanned it all.
-  std::map<uint32_t, Series> series_;
-  std::set<uint32_t> ended_;    // The lengths whose windows wait for no step.
-  std::set<uint32_t> stalled_;  // Those that have failed in this visit.
+  bool has_all_steps_ = false;         // The run is closed, and the note has scanned it all.
+  std::map<uint32_t, Series> series_;  // Those that could be opened.
+  std::set<uint32_t> stalled_;         // The lengths that have failed in this visit.
   std::optional<WindowPlan> plan_;
   uint32_t planned_ = 0;  // Its length.
 };

@@ -51,14 +51,14 @@ Task<> Visitor::visit(VisitRun request, Caller caller) {
   while (plan != nullptr) {
     const auto result = std::make_shared<Result<WindowResult>>();
     *result = co_await spread(*plan);
-    const auto go_on = [visit, result, now = node_.loop.unix_ms(),
+    const auto go_on = [visit, result, now = clock_.now(),
                         has_time = node_.loop.now() < began + kLongestVisit] {
       visit->publish(std::move(*result), now);
       return has_time ? visit->next_window() : nullptr;
     };
     plan = co_await job.run(go_on);
   }
-  const auto end = [visit, now = std::min(request.unix_ms, node_.loop.unix_ms())] { return visit->end(now); };
+  const auto end = [visit, now = clock_.now()] { return visit->end(now); };
   const VisitReport report = co_await job.run(end);
   visiting_.erase(request.note);
   log(report);

@@ -5,6 +5,7 @@
 #include "helper/node/node.hpp"
 #include "helper/node/user_meter.hpp"
 #include "helper/upkeep/messages.hpp"
+#include "helper/upkeep/pool_clock.hpp"
 
 namespace tp::upkeep {
 
@@ -25,6 +26,7 @@ class Visitor {
 
   Node& node_;
   UserMeter& users_;
+  PoolClock clock_{node_};
   std::map<std::string, const Job*> visiting_;   // By note.
   std::map<std::string, std::string> problems_;  // The last that was logged of each run.
   bool is_computing_ = false;                    // One share at a time bounds its memory, and its cores.

@@ -12,6 +12,7 @@
 #include "helper/publish/draft.hpp"
 #include "helper/upkeep/outputs.hpp"
 #include "helper/upkeep/share.hpp"
+#include "results/reader/decisions.hpp"
 
 namespace tp::upkeep {
 namespace {
@@ -143,7 +144,7 @@ StepDraft draft_window(const WindowPlan& plan, WindowResult result) {
 
 }  // namespace
 
-Result<> publish_window(Store& store, const WindowPlan& plan, WindowResult result, int64_t unix_ms) {
+Result<bool> publish_window(Store& store, const WindowPlan& plan, WindowResult result, int64_t unix_ms) {
   const RunId& run = plan.name.target;
   const StepIndex step = plan.name.index;
   StepDraft draft = draft_window(plan, std::move(result));
@@ -157,8 +158,15 @@ Result<> publish_window(Store& store, const WindowPlan& plan, WindowResult resul
       })
       .and_then([&] { return note_attributes(store, run, step, attributes); })
       .and_then([&] {
-        return create_lasting_file(store, run, layout::manifest(run, step), encode_manifest(manifest));
-      });
+        const Deed deed{Deed::kAddWindow,
+                        run,
+                        plan.owner,
+                        {step, step + 1},
+                        std::string(encode_manifest(manifest).text())};
+        return do_if(store, deed,
+                     [&] { return has_file(store, layout::closed(run)).map(std::logical_not()); });
+      })
+      .map([](const std::optional<Removed>& done) { return done.has_value(); });
 }
 
 }  // namespace tp::upkeep

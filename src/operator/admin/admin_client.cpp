@@ -297,6 +297,10 @@ std::vector<Result<RevokeTokens::Reply>> AdminClient::revoke_on(const std::vecto
   return ask_each<RevokeTokens>(helpers, 3s, {}, request);
 }
 
+Result<SeenRun> AdminClient::see_run(const SeeRun& request) {
+  return ask_all<SeeRun>({request}, {3s, 20s}).front();
+}
+
 Result<Printout> AdminClient::remove_results(const RemoveResults& request) {
   return ask_all<RemoveResults>({request}, {3s, 20s}).front();
 }

@@ -47,7 +47,8 @@ class AdminClient {
   Result<RevokeTokens::Reply> revoke(const RevokeTokens& request);
   std::vector<Result<RevokeTokens::Reply>> revoke_on(const std::vector<Address>& helpers,
                                                      const RevokeTokens& request);
-  // These three wait for as long as the helper is at work.
+  // These four wait for as long as the helper is at work.
+  Result<SeenRun> see_run(const SeeRun& request);
   Result<Printout> remove_results(const RemoveResults& request);
   Result<Printout> expire_results(const ExpireResults& request);
   Result<Printout> share_results(const ShareResults& request);

@@ -95,6 +95,9 @@ std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports
         size_text(static_cast<uint64_t>(exposure.bytes)), exposure.seconds,
         counted(pool.failures, "more disk")));
   }
+  for (const std::optional<HelperReport>& report : reports) {
+    if (report) alerts.insert(alerts.end(), report->upkeep_waits.begin(), report->upkeep_waits.end());
+  }
   for (const auto& [version, hosts] : refused_hosts(reports)) {
     alerts.push_back(
         fmt::format("Programs of {} release of Tidepool were refused in the last minute, and can save "

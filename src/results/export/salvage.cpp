@@ -85,14 +85,6 @@ Json index_entry(const Declaration& declaration, const UnpublishedStep& step, Wr
   return entry;
 }
 
-// The newest snapshot is the run's last, unless that is lost.
-Result<Currency> currency_when_closed(const Run& run, const StoredSnapshot& stored) {
-  return read_closing(run.store(), run.id()).map([&](const std::optional<Closing>& closing) {
-    if (closing) return stored.generation < closing->generation ? Currency::kSuperseded : Currency::kCurrent;
-    return stored.generation == 0 ? Currency::kUnknown : Currency::kCurrent;
-  });
-}
-
 }  // namespace
 
 // Version 1.0 of NumPy's format: magic, a 16-bit length, and a dictionary padded to a multiple of 64 bytes.

@@ -28,6 +28,10 @@ Result<std::string> store_location(const std::string& location) {
 
 }  // namespace
 
+std::shared_ptr<Store> borrow_store(Store& store) { return {std::shared_ptr<Store>(), &store}; }
+
+Run borrow_run(Store& store, RunInfo info) { return {borrow_store(store), std::move(info)}; }
+
 Result<Reader> Reader::open(const std::string& location, std::chrono::seconds throttling_limit) {
   const Result<std::string> resolved = store_location(location);
   if (!resolved) return fail(resolved.error());

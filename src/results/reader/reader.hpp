@@ -8,6 +8,10 @@
 
 namespace tp {
 
+// The store must outlive these two.
+std::shared_ptr<Store> borrow_store(Store& store);
+Run borrow_run(Store& store, RunInfo info);
+
 class Reader {
  public:
   explicit Reader(std::shared_ptr<Store> store, std::string location = {})

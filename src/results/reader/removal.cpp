@@ -4,6 +4,8 @@
 #include "common/store/ballast.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/run_files.hpp"
+#include "common/store/step_digests.hpp"
+#include "common/store/window_receipts.hpp"
 #include "results/reader/published.hpp"
 
 namespace tp {
@@ -49,10 +51,18 @@ bool has_tombstone(const ManifestSizes& sizes, StepIndex step) {
   return sizes.contains(step) && sizes.at(step) == 0;
 }
 
+std::vector<StepIndex> each_step_in(std::span<const StepRange> ranges) {
+  std::vector<StepIndex> steps;
+  for (const StepRange& range : ranges) {
+    for (StepIndex step = range.from; step < range.to; ++step) steps.push_back(step);
+  }
+  return steps;
+}
+
 // They only tell empty ones from others.
-Result<ManifestSizes> probe_manifests(const Run& run, const StepRange& steps) {
+Result<ManifestSizes> probe_manifests(const Run& run, std::span<const StepIndex> steps) {
   ManifestSizes sizes;
-  for (StepIndex step = steps.from; step < steps.to; ++step) {
+  for (const StepIndex step : steps) {
     const Result<Buffer> start = run.store().read(layout::manifest(run.id(), step), 0, 1);
     if (!start && start.error().code != Code::kNotFound) return fail(start.error());
     if (start) sizes[step] = start->size();
@@ -60,21 +70,33 @@ Result<ManifestSizes> probe_manifests(const Run& run, const StepRange& steps) {
   return sizes;
 }
 
-Result<> write_tombstones(const Run& run, const StepRange& steps, const ManifestSizes& sizes) {
+// Whether a rank that sends one of the steps again can be told that it is saved.
+enum class Resends : uint8_t { kAreAnswered, kAreRefused };
+
+Result<> write_tombstones(const Run& run, std::span<const StepRange> steps, const ManifestSizes& sizes,
+                          Resends resends) {
   Store& store = run.store();
+  std::vector<StepIndex> there = each_step_in(steps);
+  std::erase_if(there, [&](StepIndex step) { return has_tombstone(sizes, step); });
+  const Result<> kept = store.overlap(resends == Resends::kAreAnswered ? there.size() : 0, [&](size_t at) {
+    return keep_step_digests(store, run.declaration(), there[at]);
+  });
+  // In a store that has no room even for the digests, making room comes first.
+  if (!kept && kept.error().code != Code::kNoSpace) return kept;
   if (Result<> marked = mark_deleted(store, run.id(), steps); !marked) return marked;
-  for (StepIndex step = steps.from; step < steps.to; ++step) {
-    if (has_tombstone(sizes, step)) continue;
+  for (const StepIndex step : there) {
     if (Result<> done = store.put(layout::manifest(run.id(), step), {}); !done) return done;
   }
   // A tombstone from an interrupted attempt may be visible and not yet durable.
   return store.sync(layout::manifest_folder(run.id()));
 }
 
-Result<> write_tombstones(const Run& run, const StepRange& steps) {
+Result<> write_tombstones(const Run& run, const StepRange& steps, Resends resends = Resends::kAreRefused) {
   if (steps.from >= steps.to) return {};
   return list_numbered(run.store(), layout::manifest_folder(run.id()))
-      .and_then([&](const ManifestSizes& sizes) { return write_tombstones(run, steps, sizes); });
+      .and_then([&](const ManifestSizes& sizes) {
+        return write_tombstones(run, {&steps, 1}, sizes, resends);
+      });
 }
 
 Result<> remove_intact_mark(const Run& run) {
@@ -121,11 +143,11 @@ Result<> restore_intact_mark(const Run& run) {
 
 // Deletes the published steps in `steps`, and the files of all in it. `listed` is from list_steps().
 Result<> remove(const Run& run, const std::vector<StepState>& listed, const StepRange& steps,
-                Removed& removed) {
+                Removed& removed, Resends resends = Resends::kAreRefused) {
   const StepRange published{steps.from, std::min<StepIndex>(steps.to, listed.size())};
   for (StepIndex step = published.from; step < published.to; ++step)
     removed.steps += listed[step] == StepState::kDeleted ? 0 : 1;
-  Result<> written = write_tombstones(run, published);
+  Result<> written = write_tombstones(run, published, resends);
   if (!written) {  // The store may be full.
     if (steps.from < first_unneeded(run.store(), run.declaration()).value_or(1)) return written;
     const Result<std::optional<Buffers>> mark = intact_mark_contents(run.store(), run.info());
@@ -134,7 +156,7 @@ Result<> remove(const Run& run, const std::vector<StepState>& listed, const Step
     if (!mark || !*mark || !remove_intact_mark(run)) return written;  // See cleared_steps().
   }
   if (Result<> done = remove_files(run, steps, removed); !done) return done;
-  if (!written) written = write_tombstones(run, published);
+  if (!written) written = write_tombstones(run, published, resends);
   if (written) {
     // The steps are deleted either way. If others have taken the room meanwhile, the next deletion does it.
     std::ignore = restore_intact_mark(run);
@@ -144,37 +166,49 @@ Result<> remove(const Run& run, const std::vector<StepState>& listed, const Step
   return remove_intact_mark(run);  // Another deletion may have put it back meanwhile.
 }
 
+// Those of its numbered files.
+Result<std::vector<std::string>> folders_of_remains(const Run& run) {
+  return receipt_folders(run.store(), run.id()).map([&](std::vector<std::string>&& folders) {
+    if (run.declaration().writers > 0) folders.push_back(layout::attribute_folder(run.id()));
+    folders.push_back(layout::digest_folder(run.id()));
+    return std::move(folders);
+  });
+}
+
 }  // namespace
 
-Result<Removed> remove_steps(const Run& run, int64_t before) {
+Result<Removed> remove_steps(const Run& run, int64_t before, StepIndex published) {
   const Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
   if (!listed) return fail(listed.error());
   const Result<StepIndex> unneeded = first_unneeded(run.store(), run.declaration());
   if (!unneeded) return fail(unneeded.error());
   const Result<StepIndex> kept = run.numbering().index_from(before);
   if (!kept) return fail(kept.error());
-  const StepRange steps{*unneeded, std::min<StepIndex>(*kept, listed->size())};
+  const StepRange steps{*unneeded, std::min<StepIndex>({*kept, listed->size(), published})};
   Removed removed{.kept_first = steps.to > 0 && steps.from > 0};
-  return remove(run, *listed, steps, removed).map([&] { return removed; });
+  return remove(run, *listed, steps, removed, Resends::kAreAnswered).map([&] { return removed; });
 }
 
-Result<Removed> remove_published(const Run& run, const StepRange& steps, bool are_oldest) {
+Result<Removed> remove_published(const Run& run, std::span<const StepRange> steps, bool are_oldest) {
   Removed removed;
-  if (steps.from >= steps.to) return removed;
-  const Result<ManifestSizes> sizes = probe_manifests(run, steps);
+  const std::vector<StepIndex> each = each_step_in(steps);
+  if (each.empty()) return removed;
+  const Result<ManifestSizes> sizes = probe_manifests(run, each);
   if (!sizes) return fail(sizes.error());
   // The caller may have opened the run long ago, and a namesake's steps must stay.
   const Result<bool> is_there = is_in_store(run.store(), run.id());
   if (!is_there || !*is_there) return fail(is_there ? removed_error(run.id()) : is_there.error());
-  Result<> done = write_tombstones(run, steps, *sizes);
+  Result<> done = write_tombstones(run, steps, *sizes, Resends::kAreAnswered);
   if (!done && are_oldest && done.error().code == Code::kNoSpace) {
     return list_steps(run.store(), run.info())
-        .and_then([&](const std::vector<StepState>& listed) { return remove(run, listed, steps, removed); })
+        .and_then([&](const std::vector<StepState>& listed) {
+          return remove(run, listed, steps.front(), removed, Resends::kAreAnswered);
+        })
         .map([&] { return removed; });
   }
-  for (StepIndex step = steps.from; done && step < steps.to; ++step) {
+  for (const StepIndex step : each) {
     removed.steps += has_tombstone(*sizes, step) ? 0 : 1;
-    done = remove_files(run.store(), run.id(), step, removed);
+    if (done) done = remove_files(run.store(), run.id(), step, removed);
   }
   return done.map([&] { return removed; });
 }
@@ -191,15 +225,19 @@ Result<Removed> remove_stored_so_far(const Run& run) {
   return remove(run, *listed, steps, removed).map([&] { return removed; });
 }
 
+Error still_open(const RunId& run) {
+  return {
+      Code::kInvalid,
+      fmt::format("{} is still open: close it with `tidepool close` first. If that waits for a full store, "
+                  "repeat this command with the pool's folder or file in place of the store",
+                  to_string(run))};
+}
+
 Result<Removed> remove_run(const Run& run) {
   const Result<bool> closed = run.closed();
-  if (!closed) return fail(closed.error());
-  if (!*closed) {
-    return fail(Code::kInvalid,
-                "{} is still open: close it with `tidepool close` first. If that waits for a full store, "
-                "repeat this command with the pool's folder or file in place of the store",
-                to_string(run.id()));
-  }
+  if (closed != true) return fail(closed ? still_open(run.id()) : closed.error());
+  const Result<bool> deleted = run.deleted();
+  if (deleted != false) return deleted ? remove_remains(run) : fail(deleted.error());
   const Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
   if (!listed) return fail(listed.error());
   Removed removed;
@@ -217,11 +255,35 @@ Result<Removed> remove_run(const Run& run) {
   if (done && !listed->empty()) done = run.store().put(layout::supersedes(run.id()), {});
   // Last, so that a run stays listed for as long as it takes up room.
   if (done) done = run.store().put(layout::deleted(run.id()), {});
+  return done.and_then([&] { return remove_remains(run); }).map([&](const Removed& rest) {
+    removed.bytes += rest.bytes;
+    return removed;
+  });
+}
+
+Result<bool> has_remains(const Run& run) {
+  Result<std::vector<std::string>> folders = folders_of_remains(run);
+  if (!folders) return fail(folders.error());
+  folders->push_back(layout::steps_folder(run.id()));
+  for (const std::string& folder : *folders) {
+    Result<bool> has = run.store().list(folder).map([](const std::vector<StoreEntry>& entries) {
+      return std::ranges::any_of(
+          entries, [](const StoreEntry& entry) { return layout::number_in(entry.name).has_value(); });
+    });
+    if (has != false) return has;
+  }
+  return false;
+}
+
+Result<Removed> remove_remains(const Run& run) {
+  const Result<std::vector<std::string>> folders = folders_of_remains(run);
+  if (!folders) return fail(folders.error());
+  Removed removed;
   // Packs may have landed meanwhile. The writer of any later one sees the mark, and removes it.
-  if (done) done = remove_files(run, {0, UINT64_MAX}, removed);
-  if (done && run.declaration().writers > 0)
-    done = remove_numbered(run, layout::attribute_folder(run.id()), removed);
-  if (done) done = remove_numbered(run, layout::digest_folder(run.id()), removed);
+  Result<> done = remove_files(run, {0, UINT64_MAX}, removed);
+  for (const std::string& folder : *folders) {
+    if (done) done = remove_numbered(run, folder, removed);
+  }
   // It may have been this run's. Helpers put back what others need.
   if (done) std::ignore = drop_step_ballast(run.store());
   return done.map([&] { return removed; });

@@ -3,17 +3,18 @@
 #include <thread>
 
 #include "common/base/wording.hpp"
+#include "common/format/layout.hpp"
+#include "common/store/upkeep_files.hpp"
 #include "results/reader/removal.hpp"
 
 namespace tp {
 namespace {
 
-Result<Removed> remove_all(const Run& run, const RemovalHooks& hooks) {
+Result<Removed> remove_all(const Run& run) {
   constexpr auto kLookAgain = std::chrono::milliseconds(200);
   constexpr auto kPatience = std::chrono::seconds(60);  // Without a new file to delete.
   using Clock = std::chrono::steady_clock;
   Result<bool> closed = run.closed();
-  if (closed == false && !hooks.is_closed_in_pool(run.id())) return remove_run(run);
   Removed early;
   for (auto headway = Clock::now(); closed == false; closed = run.closed()) {
     if (Clock::now() - headway > kPatience) {
@@ -68,32 +69,66 @@ Result<Printout> restore_older(const Run& run, Printout report) {
   return restore_older_runs(run).map([&] { return report; });
 }
 
-// The run that the command names, if it is deleted and still replaces older ones.
-std::optional<Run> deleted_restart(const Reader& reader, const RemoveResults& order) {
-  for (const PastRun& past : reader.history(order.name).value_or(std::vector<PastRun>())) {
-    if (past.deleted && past.run.id().run == order.run) return past.run;
+// The one of those that the command can mean, if there is just one.
+Result<std::optional<Run>> deleted_run(Store& store, const SeeRun& request) {
+  const Result<std::vector<RunInfo>> all = list_runs(store, request.name);
+  if (!all) return fail(all.error());
+  std::vector<Run> found;
+  for (const RunInfo& info : *all) {
+    const Run run = borrow_run(store, info);
+    Result<bool> fits = request.run.value_or(run.id().run) == run.id().run ? run.deleted() : false;
+    if (fits == true) {
+      fits = request.purpose == SeeRun::kRestoreOlder ? has_file(run.store(), layout::supersedes(run.id()))
+                                                      : false;
+      if (fits == false) fits = has_remains(run);
+    }
+    if (!fits) return fail(fits.error());
+    if (*fits) found.push_back(run);
   }
-  return std::nullopt;
+  return found.size() == 1 ? std::optional(found.front()) : std::nullopt;
 }
 
 }  // namespace
 
-Result<Printout> remove_as_ordered(const Reader& reader, const RemoveResults& order,
-                                   const RemovalHooks& hooks) {
-  if (order.all == order.before.has_value())
-    return fail(Code::kInvalid, "give one of --before STEP and --all");
-  if (order.restore_older) {
-    if (!order.all || !order.run) return fail(Code::kInvalid, "--restore-older needs --all and --run");
-    if (const std::optional<Run> deleted = deleted_restart(reader, order))
-      return hooks.permit(*deleted).and_then([&] { return restore_older(*deleted, {}); });
+Result<SeenRun> see_run(const Reader& reader, const SeeRun& request,
+                        const std::function<bool(const RunId&)>& is_closed_in_pool) {
+  Result<Run> run = reader.unambiguous_run(request.name, request.run);
+  if (!run && run.error().code == Code::kNotFound && request.is_to_remove_it()) {
+    const Result<std::optional<Run>> deleted = deleted_run(reader.store(), request);
+    if (!deleted) return fail(deleted.error());
+    if (*deleted) run = **deleted;
   }
-  const Result<Run> run = reader.unambiguous_run(order.name, order.run);
-  if (const Result<> permitted = run.and_then(hooks.permit); !permitted) return fail(permitted.error());
-  const Result<Removed> removed = order.before ? remove_steps(*run, *order.before) : remove_all(*run, hooks);
+  if (!run) return fail(run.error());
+  const Result<bool> closed = run->closed();
+  if (!closed) return fail(closed.error());
+  // A lost manifest is among them.
+  const Result<std::vector<StepState>> steps = request.purpose == SeeRun::kRemoveSteps
+                                                   ? list_steps(run->store(), run->info())
+                                                   : std::vector<StepState>();
+  if (!steps) return fail(steps.error());
+  return count_rule_changes(run->store(), run->id()).map([&](uint64_t changes) {
+    return SeenRun{run->id(), steps->size(),
+                   *closed || (request.is_to_remove_it() && is_closed_in_pool(run->id())), changes};
+  });
+}
+
+Result<Run> run_as_seen(Store& store, const SeenRun& seen) {
+  return read_run_info(store, seen.id).and_then([&](const RunInfo& info) -> Result<Run> {
+    if (info.declaration.id != seen.id) return fail(Code::kInvalid, "the order has only a run's name");
+    return borrow_run(store, info);
+  });
+}
+
+Result<Printout> remove_as_ordered(const Reader& reader, const Run& run, const RemoveResults& order) {
+  if (!order.before && !order.run.is_closed) return fail(still_open(run.id()));
+  const Result<Removed> removed =
+      order.before ? remove_steps(run, *order.before, order.run.published) : remove_all(run);
   if (!removed) return fail(removed.error());
-  Printout report = report_removal(*run, *removed);
-  if (order.restore_older) return restore_older(*run, std::move(report));
-  if (order.all) report_superseded(reader, run->id(), report);
+  Printout report = report_removal(run, *removed);
+  if (order.before) return report;
+  if (order.restore_older)
+    return restore_older(run, removed->steps + removed->bytes > 0 ? std::move(report) : Printout());
+  report_superseded(reader, run.id(), report);
   return report;
 }
 

@@ -6,14 +6,14 @@
 
 namespace tp {
 
-struct RemovalHooks {
-  // A full store cannot show it.
-  std::function<bool(const RunId&)> is_closed_in_pool;
-  // Is asked before anything of a run changes.
-  std::function<Result<>(const Run&)> permit = [](const Run& /*run*/) { return Result<>(); };
-};
+// The run that a command means. A full store cannot show that its pool has closed it.
+Result<SeenRun> see_run(const Reader& reader, const SeeRun& request,
+                        const std::function<bool(const RunId&)>& is_closed_in_pool);
 
-Result<Printout> remove_as_ordered(const Reader& reader, const RemoveResults& order,
-                                   const RemovalHooks& hooks);
+// That very run, even if it is deleted. kNotFound if it has left the store.
+Result<Run> run_as_seen(Store& store, const SeenRun& seen);
+
+// `run` is the one that the order names.
+Result<Printout> remove_as_ordered(const Reader& reader, const Run& run, const RemoveResults& order);
 
 }  // namespace tp

@@ -200,6 +200,33 @@ Result<UnpublishedStep> examine_step(const Run& run, StepIndex index, std::span<
   return step;
 }
 
+Result<Currency> currency_when_closed(const Run& run, const StoredSnapshot& stored) {
+  return read_closing(run.store(), run.id()).map([&](const std::optional<Closing>& closing) {
+    if (closing) return stored.generation < closing->generation ? Currency::kSuperseded : Currency::kCurrent;
+    return stored.generation == 0 ? Currency::kUnknown : Currency::kCurrent;
+  });
+}
+
+Result<bool> has_anything_to_salvage(const Run& run) {
+  const Result<StoredSnapshot> stored = read_newest_snapshot(run.store(), run.id());
+  if (!stored) return fail(stored.error());
+  const Result<Currency> currency = currency_when_closed(run, *stored);
+  if (!currency) return fail(currency.error());
+  if (*currency == Currency::kSuperseded)
+    return fail(Code::kCorrupt, "the store has lost the last snapshot of the ledger of {}",
+                to_string(run.id()));
+  const auto steps = unpublished_blocks(run, stored->snapshot);
+  if (!steps) return fail(steps.error());
+  for (const auto& [index, saved] : *steps) {
+    Result<bool> has = examine_step(run, index, saved).map([&](const UnpublishedStep& step) {
+      return !step.saved.empty() || !step.unended.empty() || !step.damaged_packs.empty() ||
+             (!step.unconfirmed.empty() && *currency != Currency::kCurrent);
+    });
+    if (has != false) return has;
+  }
+  return false;
+}
+
 Result<Buffer> read_salvaged(const Run& run, StepIndex index, const SalvageableBlock& block) {
   const FieldBlock place = run.declaration().block_at(block.slot);
   const Dtype dtype = run.declaration().fields[place.field].dtype;

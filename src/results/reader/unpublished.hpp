@@ -1,6 +1,7 @@
 // The saved blocks of steps that were never published, as the store alone shows them.
 #pragma once
 
+#include "common/store/claims.hpp"
 #include "results/reader/run.hpp"
 
 namespace tp {
@@ -40,6 +41,11 @@ Result<std::map<StepIndex, std::vector<SavedBlock>>> unpublished_blocks(const Ru
 
 // Matches one step's saved blocks with the records in its packs and stripes. Fails only if the store does.
 Result<UnpublishedStep> examine_step(const Run& run, StepIndex index, std::span<const SavedBlock> saved);
+
+// Of a closed run. Its newest snapshot is its last, unless that is lost.
+Result<Currency> currency_when_closed(const Run& run, const StoredSnapshot& stored);
+// Of a closed run. False only if `salvage` would succeed, and find nothing.
+Result<bool> has_anything_to_salvage(const Run& run);
 
 // The values of the first copy that is intact. kCorrupt if there is none.
 Result<Buffer> read_salvaged(const Run& run, StepIndex index, const SalvageableBlock& block);

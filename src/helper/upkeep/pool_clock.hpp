@@ -1,0 +1,30 @@
+// A helper's time of day, by its own clock and those of a few other failure domains. It counts on by the
+// monotonic clock, so a clock that jumps changes nothing until the others have been asked.
+#pragma once
+
+#include "helper/node/node.hpp"
+#include "helper/upkeep/time_of_day.hpp"
+
+namespace tp::upkeep {
+
+// It keeps the node's date_unix_ms() right.
+class PoolClock {
+ public:
+  explicit PoolClock(Node& node);
+
+  [[nodiscard]] TimeOfDay now() const;
+
+ private:
+  [[nodiscard]] int64_t own_origin() const;
+  [[nodiscard]] std::vector<Address> witnesses() const;
+  Task<> keep_time();
+  Task<bool> compare();
+
+  Node& node_;
+  std::optional<TimeOfDay> origin_;  // When the monotonic clock read zero.
+  size_t domains_ = 0;
+  Bell changed_;
+  Scope scope_;
+};
+
+}  // namespace tp::upkeep

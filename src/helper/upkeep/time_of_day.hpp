@@ -1,0 +1,21 @@
+// The time of day by several machines' clocks, of which any one may be wrong.
+#pragma once
+
+#include "common/store/store.hpp"
+
+namespace tp::upkeep {
+
+// A step is dated by the latest, and its age is taken by the earliest.
+struct TimeOfDay {
+  int64_t earliest_unix_ms = 0;
+  int64_t latest_unix_ms = 0;
+  size_t clocks = 1;
+};
+
+// The middle one or two of the readings. There is at least one, and each is from another machine.
+TimeOfDay agree_on_time(std::vector<int64_t> readings);
+
+// If one clock stands alone, the store's is the second. Blocks.
+Result<TimeOfDay> with_a_second_clock(Store& store, const TimeOfDay& time);
+
+}  // namespace tp::upkeep
