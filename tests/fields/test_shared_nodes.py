@@ -77,3 +77,27 @@ def test_declared_blocks_with_components_and_a_fourth_axis(shared_pool, dtype, o
     assert analysis["magnitude"]["count"] == covered.sum()
     for figures, own in zip(analysis["components"], values[covered].T, strict=True):
         assert_describes(figures, own, options.get("abs_error", 0))
+
+
+def test_a_box_that_is_cut_into_single_layers_does_not_overlap_itself(shared_pool):
+    values = noise((3, 1025, 1025))
+    with tidepool.connect(shared_pool.file) as client:
+        with client.open("wide", writer=0, writers=1).step(0) as step:
+            step.put("e", values, level=1, nodal=True)
+    field = published(shared_pool, "wide", 0)["e"]
+    assert_array_equal(field[...], values)
+    assert field.analysis["count"] == values.size
+
+
+@pytest.mark.parametrize("face", [32, 128])
+def test_a_shared_node_goes_by_the_starts_of_the_given_boxes_however_they_are_cut(shared_pool, face):
+    expected = np.ones((101, 101, 161))
+    expected[..., face:] = 2
+    with tidepool.connect(shared_pool.file) as client:
+        with client.open(f"face-{face}", writer=0, writers=1).step(0) as step:
+            step.put("e", expected[..., face:], (0, 0, face), expected.shape, level=1, nodal=True)
+            step.put("e", np.ones((101, 101, face + 1)), (0, 0, 0), expected.shape, level=1, nodal=True)
+    field = published(shared_pool, f"face-{face}", 0)["e"]
+    assert len(field.boxes()) > 2
+    assert_array_equal(field[...], expected)
+    assert_describes(field.analysis, expected, 0)

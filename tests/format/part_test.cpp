@@ -44,7 +44,7 @@ void expect_the_sample_part(const Record& part) {
   EXPECT_THAT(cells_of_section(part, table, sections[3]), Pointwise(FloatNear(2.31F), rho));
   EXPECT_NEAR(sections[3].error, 2.31, 1e-9) << "the range is that of the level's boxes in this part";
   EXPECT_THAT(cells_of_section(part, table, sections[4]), ElementsAre(7, 8, 9, 10, 11, 12, 13, 14));
-  EXPECT_THAT(table.layouts[sections[4].layout], ElementsAre(Box{{2, 2, 2}, {2, 2, 2}}));
+  EXPECT_THAT(table.layouts[sections[4].layout], ElementsAre(CutBox{{{2, 2, 2}, {2, 2, 2}}}));
   EXPECT_EQ(table.field_of(sections[5]).units, "m/s");
   EXPECT_EQ(std::pair(sections[3].form, sections[3].layout), std::pair(sections[5].form, sections[5].layout));
   Stats stats;
@@ -104,9 +104,8 @@ TEST(Part, DigestCoversAllThatAReaderWouldSee) {
 
 TEST(Part, AnotherProgramsResendHasTheSameDigest) {
   SamplePart first;
-  first.contents.attributes_are_known = true;
   first.place.step = 9;
-  EXPECT_TRUE(must(decode_part_table(must(first.build()))).attributes.empty());
+  EXPECT_EQ(must(decode_part_table(must(first.build()))).attributes, first.contents.attributes);
   EXPECT_EQ(must(first.build()).header.digest, must(SamplePart().build()).header.digest);
 }
 

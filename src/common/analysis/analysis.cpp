@@ -10,6 +10,7 @@
 #include "common/analysis/recount.hpp"
 #include "common/analysis/share_reader.hpp"
 #include "common/codec/levels.hpp"
+#include "common/format/chunks.hpp"
 
 namespace tp {
 namespace analysis {
@@ -82,13 +83,14 @@ class Attempt {
   Error cause_{};
 };
 
-// A share comes from a peer.
+// A share comes from a peer. The rules that tie a field to others are not for one that travels alone.
 Result<> check_share(const AnalysisShare& share) {
-  const Result<Declaration> declaration = normalize({{"share", "0"}, 0, 1, {share.field}});
-  if (!declaration) return fail(declaration.error());
+  FieldSpec field = share.field;
+  if (Result<> sound = normalize_field(field); !sound) return sound;
   for (const StoredBlock& block : share.blocks) {
     if (block.file >= share.keys.size()) return fail(Code::kInvalid, "block {} has no file", block.block);
-    if (Result<> inside = declaration->check_block(0, 0, block.box); !inside) return inside;
+    if (!lies_in(block.box, field.domain()) || !is_block_sized(block.box, field.dtype))
+      return fail(Code::kInvalid, "block {} lies outside the domain, or is too large", block.block);
   }
   return {};
 }

@@ -32,8 +32,8 @@ struct AnalysisShare {
   std::vector<std::string> keys;  // Store keys, which StoredBlock::file indexes.
   std::vector<StoredBlock> blocks;
   bool is_last_try = false;  // An interruption is then recorded, since the analysis may be causing it.
-  // If boxes share faces, `blocks` are in the order of their starts. These are of later shares, and may meet
-  // them.
+  // If boxes share faces, `blocks` are in the order of their given starts. These are of later shares, and may
+  // meet them.
   std::vector<Box> later_boxes;
   MSGPACK_DEFINE(field, stats, keys, blocks, is_last_try, later_boxes)
 };

@@ -80,6 +80,17 @@ struct Box {
   }
 };
 
+// Whether an untrusted box lies in one that starts at 0.
+inline bool lies_in(const Box& box, const Box& domain) {
+  const Point first = box.first();
+  const Point lengths = box.lengths();
+  const Point shape = domain.lengths();
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) {
+    if (first[axis] > shape[axis] || lengths[axis] > shape[axis] - first[axis]) return false;
+  }
+  return true;
+}
+
 // Has no cells if the boxes do not meet.
 inline Box intersect(const Box& a, const Box& b) {
   const auto overlap = [](const auto& one, const auto& other, auto& both) {

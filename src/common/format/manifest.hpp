@@ -16,6 +16,9 @@ struct StoredBlock {
   uint64_t offset = 0;
   std::vector<StoredChunk> chunks;
   MSGPACK_DEFINE(block, digest, box, file, offset, chunks)
+  Inset inset{};  // Only whole steps have one, in their index.
+
+  [[nodiscard]] Point given_start() const { return tp::given_start(box, inset); }
 };
 
 // Bytes that an analysis made, such as a picture.

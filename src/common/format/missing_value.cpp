@@ -32,7 +32,7 @@ double as_cell(const FieldSpec& field, double value) {
 }
 
 std::optional<double> missing_value_of(const FieldSpec& field) {
-  const auto found = field.attributes.find("missing_value");
+  const auto found = field.attributes.find(kMissingValue);
   if (found == field.attributes.end()) return std::nullopt;
   const Attribute& number = found->second;
   return as_cell(field, number.reals.empty() ? static_cast<double>(number.integers.at(0)) : number.reals[0]);

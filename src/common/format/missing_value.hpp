@@ -6,6 +6,8 @@
 
 namespace tp {
 
+constexpr const char* kMissingValue = "missing_value";
+
 // As a cell of a floating-point field would hold it.
 double as_cell(const FieldSpec& field, double value);
 
@@ -25,6 +27,7 @@ class MarkTwins {
  public:
   explicit MarkTwins(const FieldSpec& field);
 
+  [[nodiscard]] bool empty() const { return twins_.empty(); }
   // The cells with each twin replaced, or nothing if they have none.
   [[nodiscard]] std::optional<Buffer> replaced_in(ByteSpan cells) const;
 

@@ -6,14 +6,6 @@
 
 namespace tp {
 
-// Without the layers that a neighbour may have too. No two boxes of a field may overlap in these.
-inline Box without_shared_faces(const FieldSpec& field, Box box) {
-  for (size_t axis = 0; axis < 3; ++axis) {
-    if (field.nodal[axis] && box.extent[axis] > 0 && box.end(axis) < field.shape[axis]) --box.extent[axis];
-  }
-  return box;
-}
-
 // Whether stored boxes overlap. Beside a hole there is no neighbour, and a writer cannot know where holes
 // are.
 inline bool shares_faces(const FieldSpec& field) {
@@ -21,13 +13,47 @@ inline bool shares_faces(const FieldSpec& field) {
 }
 
 // What a writer sends of a box that it was given. It starts at the same cell.
-inline Box stored_box(const FieldSpec& field, const Box& given) {
-  return shares_faces(field) ? given : without_shared_faces(field, given);
+inline Box stored_box(const FieldSpec& field, Box given) {
+  for (size_t axis = 0; axis < 3 && !shares_faces(field); ++axis) {
+    if (field.nodal[axis] && given.extent[axis] > 0 && given.end(axis) < field.shape[axis])
+      --given.extent[axis];
+  }
+  return given;
 }
 
-// What the tiling check sees of a stored box.
-inline Box owned_box(const FieldSpec& field, const Box& stored) {
-  return shares_faces(field) ? without_shared_faces(field, stored) : stored;
+// What the tiling check sees of a stored box. The domain's last layer may be shared too, with a box that has
+// no other.
+inline Box owned_box(const FieldSpec& field, Box stored) {
+  for (size_t axis = 0; axis < 3 && shares_faces(field); ++axis) {
+    const uint64_t fewest = stored.end(axis) == field.shape[axis] ? 1 : 0;
+    if (field.nodal[axis] && stored.extent[axis] > fewest) --stored.extent[axis];
+  }
+  return stored;
 }
+
+// How far a stored box starts after the given one that it was cut from. Kept only where boxes share faces.
+using Inset = std::array<uint32_t, kMaxAxes>;
+
+// Of two stored boxes that meet, that for which this is greater has the shared nodes.
+inline Point given_start(const Box& stored, const Inset& inset) {
+  Point start = stored.first();
+  std::ranges::transform(start, inset, start.begin(), std::minus());
+  return start;
+}
+
+// A box of a whole step. Without an inset it has the bytes of a Box.
+struct CutBox : Box {
+  Inset inset{};
+  bool operator==(const CutBox&) const = default;
+
+  void msgpack_pack(auto& packer) const {
+    if (inset == Inset{}) return Box::msgpack_pack(packer);
+    packer.pack(std::tie(start, extent, stack, inset));
+  }
+  void msgpack_unpack(const msgpack::object& object) {
+    *this = {};
+    unpack_members(object, std::tie(start, extent, stack, inset));
+  }
+};
 
 }  // namespace tp

@@ -9,16 +9,6 @@
 namespace tp {
 namespace {
 
-bool lies_in(const Box& box, const Box& domain) {
-  const Point first = box.first();
-  const Point lengths = box.lengths();
-  const Point shape = domain.lengths();
-  for (size_t axis = 0; axis < kMaxAxes; ++axis) {
-    if (first[axis] > shape[axis] || lengths[axis] > shape[axis] - first[axis]) return false;
-  }
-  return true;
-}
-
 Result<> check_kind(const Section& section, const FieldSpec& form) {
   if (section.kind > ArrayKind::kText) return fail(Code::kInvalid, "its kind is unknown");
   const uint32_t levels = section.kind == ArrayKind::kBoxes ? kMaxLevels : 1;

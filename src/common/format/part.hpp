@@ -6,6 +6,7 @@
 #pragma once
 
 #include "common/format/chunks.hpp"
+#include "common/format/nodal.hpp"
 #include "common/format/record.hpp"
 
 namespace tp {
@@ -58,8 +59,8 @@ using StepAttributes = std::map<std::string, Attributes>;
 struct PartTable {
   // What sections share. A form is a field with no name, units or attributes.
   std::vector<FieldSpec> forms;
-  std::vector<std::vector<Box>> layouts;  // No box is empty.
-  std::vector<Section> sections;          // By name, then level. Each pair once.
+  std::vector<std::vector<CutBox>> layouts;  // No box is empty.
+  std::vector<Section> sections;             // By name, then level. Each pair once.
   StepAttributes attributes;
   MSGPACK_DEFINE(forms, layouts, sections, attributes)
   Buffer bytes;

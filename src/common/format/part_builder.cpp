@@ -52,7 +52,6 @@ class PartMaker {
     return measure_part_table(table_).map([&](uint64_t bytes) {
       raw_bytes_ = bytes;
       digests_.push_back(digest_of(bytes_of(serialize(table_))));
-      if (contents.attributes_are_known) table_.attributes.clear();
     });
   }
 
@@ -88,7 +87,7 @@ class PartMaker {
     form_.attributes.clear();
     boxes_.clear();
     for (const PartArray* array : group) {
-      if (has_boxes(first.kind) && array->box.cells() > 0) boxes_.push_back(array->box);
+      if (has_boxes(first.kind) && array->box.cells() > 0) boxes_.push_back({array->box, array->inset});
     }
     // Most fields are like the one before.
     const Section* const before = table_.sections.empty() ? nullptr : &table_.sections.back();
@@ -134,7 +133,7 @@ class PartMaker {
 
   PartTable table_;
   DistinctValues<FieldSpec> forms_{table_.forms};
-  DistinctValues<std::vector<Box>> layouts_{table_.layouts};
+  DistinctValues<std::vector<CutBox>> layouts_{table_.layouts};
   std::vector<const PartArray*> arrays_;
   std::vector<ArrayGroup> groups_;  // One for each section.
   std::deque<std::string> stats_;   // The sections point at them.
@@ -143,7 +142,7 @@ class PartMaker {
   Record record_;
   // Only so that their memory serves every section.
   FieldSpec form_;
-  std::vector<Box> boxes_;
+  std::vector<CutBox> boxes_;
   std::vector<std::pair<Extent, Buffer>> raw_;
 };
 

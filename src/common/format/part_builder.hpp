@@ -16,15 +16,13 @@ struct PartArray {
   Box box;  // Unused for a scalar or text. An empty one only says that the step has the field.
   // In C order, of the field's stored type. Nobody may change them during build_part().
   ByteSpan values;
+  Inset inset{};
 };
 
 struct PartContents {
   std::vector<PartArray> arrays;
   // All that the writer gave with this step. Those in a PartArray's field are not sent.
   StepAttributes attributes;
-  // The last step of this seat that had any was SAVED, with the very same. They then count for the digest,
-  // and are left out of the record.
-  bool attributes_are_known = false;
 };
 
 struct PartPlace {

@@ -37,7 +37,7 @@ struct GivenAttributes {
 
 struct PartSum {
   std::vector<FieldSpec> forms;
-  std::vector<std::vector<Box>> layouts;
+  std::vector<std::vector<CutBox>> layouts;
   std::vector<std::vector<PartBoxes>> rosters;  // Which parts have a field, and where. None is empty.
   std::vector<FieldSum> fields;                 // By name, then level.
   std::vector<GivenAttributes> attributes;

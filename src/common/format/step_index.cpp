@@ -40,6 +40,10 @@ std::optional<std::vector<StoredBlock>> boxes_in_layout(const IndexLayout& layou
     block.box = Box::of(first, lengths);
     if (!is_box_of(spec, block.box)) return std::nullopt;
   }
+  for (const auto& [position, inset] : layout.insets) {
+    if (position >= blocks.size()) return std::nullopt;
+    blocks[position].inset = inset;
+  }
   return blocks;
 }
 
@@ -70,7 +74,8 @@ bool place_chunks(const IndexLayout& layout, const IndexChunks& chunks, Dtype dt
 
 }  // namespace
 
-void IndexLayout::add_box(const Box& box, size_t rank) {
+void IndexLayout::add_box(const Box& box, size_t rank, const Inset& inset) {
+  if (inset != Inset{}) insets[boxes.size() / (2 * rank)] = inset;
   for (const Point& point : {box.first(), box.lengths()})
     boxes.insert(boxes.end(), point.end() - rank, point.end());
 }

@@ -15,9 +15,10 @@ struct IndexLayout {
   std::vector<uint32_t> box_counts;
   // For each box, its start and then its lengths, along the field's own axes.
   std::vector<uint64_t> boxes;
-  MSGPACK_DEFINE(seats, files, box_counts, boxes)
+  std::map<uint32_t, Inset> insets;  // By position, of the boxes that have one.
+  MSGPACK_DEFINE(seats, files, box_counts, boxes, insets)
 
-  void add_box(const Box& box, size_t rank);
+  void add_box(const Box& box, size_t rank, const Inset& inset = {});
 };
 
 struct IndexChunks {

@@ -72,7 +72,7 @@ Result<> fetch_request(Store& store, const ChunkRequest& request) {
 }
 
 void sort_by_block_start(std::span<ChunkRead> chunks) {
-  std::ranges::stable_sort(chunks, {}, [](const ChunkRead& read) { return read.block->box.first(); });
+  std::ranges::stable_sort(chunks, {}, [](const ChunkRead& read) { return read.block->given_start(); });
 }
 
 Result<size_t> fetch_leading(Store& store, std::span<ChunkRead> chunks) {

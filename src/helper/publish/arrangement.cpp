@@ -13,7 +13,7 @@ std::vector<Arrangement::Piece> pieces_in_order(const StepSum& step, const Field
     const SummedPack& pack = *step.packs[field.terms[term].first];
     const std::vector<PartBoxes>& roster = pack.sum.rosters[field.terms[term].second->roster];
     for (uint32_t entry = 0; entry < roster.size(); ++entry) {
-      const std::vector<Box>& boxes = pack.sum.layouts[roster[entry].layout];
+      const std::vector<CutBox>& boxes = pack.sum.layouts[roster[entry].layout];
       if (!boxes.empty()) pieces.push_back({term, entry, pack.parts.at(roster[entry].part), &boxes});
     }
   }
@@ -50,12 +50,14 @@ Arrangement arrange_afresh(const StepSum& step, const FieldTotal& field, FieldKi
     layout.seats.push_back(seat_of_piece(piece));
     layout.files.push_back(field.terms[piece.term].first);
     layout.box_counts.push_back(static_cast<uint32_t>(piece.boxes->size()));
-    for (const Box& box : *piece.boxes) blocks.push_back({.block = layout.seats.back(), .box = box});
+    for (const CutBox& box : *piece.boxes)
+      blocks.push_back(
+          {.block = layout.seats.back(), .box = {box.start, box.extent, box.stack}, .inset = box.inset});
   }
   if (form.kind == ArrayKind::kRows) made.fault = place_rows(form.spec, blocks, made.rows);
   if (!made.fault) made.fault = check_writers_boxes(form.spec, level, blocks);
   for (const StoredBlock& block : blocks) {
-    layout.add_box(block.box, form.spec.rank());
+    layout.add_box(block.box, form.spec.rank(), block.inset);
     made.cells += block.box.cells();
   }
   made.boxes = blocks.size();

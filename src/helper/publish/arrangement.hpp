@@ -12,7 +12,7 @@ struct Arrangement {
     uint32_t term = 0;   // Position in FieldTotal::terms.
     uint32_t entry = 0;  // Position in that term's roster.
     const PackEntry* part = nullptr;
-    const std::vector<Box>* boxes = nullptr;
+    const std::vector<CutBox>* boxes = nullptr;
   };
 
   std::vector<Piece> pieces;  // By writer, then in the order that it sent them. None is empty.

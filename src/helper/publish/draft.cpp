@@ -160,9 +160,8 @@ Buffers section_of(const IndexDraft& index, size_t field, const FieldResult& fig
 
 Result<> list_for_analyses(StepDraft& draft) {
   for (uint32_t field = 0; field < draft.index.described.fields.size(); ++field) {
-    FieldSpec& spec = draft.index.described.fields[field];
+    const FieldSpec& spec = draft.index.described.fields[field];
     if (!wants_analysis(spec) || spec.domain().cells() == 0) continue;
-    spec.blocks = kMaxBlocksPerStep;  // Helpers check a share's field as if it were declared.
     const Buffer section = join(section_of(draft.index, field, draft.index.figures[field]));
     Result<FieldResult> result = decode_index_section(draft.manifest, field, section.span());
     if (!result) return fail(result.error());

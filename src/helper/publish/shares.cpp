@@ -56,7 +56,7 @@ std::vector<AnalysisShare> share_out(const Declaration& declaration, const Manif
   const uint64_t share_bytes =
       std::clamp((total + kUsualShares - 1) / kUsualShares, kLeastShareBytes, kMostShareBytes);
   std::vector<StoredBlock> blocks = field.blocks;
-  std::ranges::stable_sort(blocks, {}, [](const StoredBlock& block) { return block.box.first(); });
+  std::ranges::stable_sort(blocks, {}, &StoredBlock::given_start);
 
   std::vector<AnalysisShare> shares;
   std::map<uint32_t, uint32_t> key_of_file;

@@ -27,6 +27,8 @@ void cut_into_pieces(const StepPiece& array, std::vector<StepPiece>& pieces) {
     }
     Point offset{};
     std::ranges::transform(piece.box.first(), array.box.first(), offset.begin(), std::minus());
+    if (shares_faces(field))
+      std::ranges::copy(offset, piece.inset.begin());  // A call has at most 2^32 cells.
     piece.values = array.values.part(Box::of(offset, piece.box.lengths()));
   }
 }
@@ -71,7 +73,7 @@ void Cutter::add(const StepPiece& piece, Slab own) {
   } else {
     spare_ = spare_.subspan((bytes + kPieceAlignment - 1) / kPieceAlignment * kPieceAlignment);
   }
-  part_.arrays.push_back({piece.field, piece.kind, piece.level, piece.box, {copy, bytes}});
+  part_.arrays.push_back({piece.field, piece.kind, piece.level, piece.box, {copy, bytes}, piece.inset});
   part_.held_bytes += sizeof(PartArray);
   counted_bytes_ += counted_bytes(piece);
   ++arrays_in_step_;

@@ -12,7 +12,8 @@ using FieldRef = std::shared_ptr<const FieldSpec>;
 
 class KnownFields {
  public:
-  // The field as normalize_field() leaves it, or that call's error. `field` may be moved from.
+  // The field as normalize_field() leaves it, or the error that a new declaration gets for it. `field` may be
+  // moved from.
   Result<FieldRef> normalized(FieldSpec& field, uint32_t level);
 
  private:

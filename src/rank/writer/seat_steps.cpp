@@ -49,12 +49,13 @@ Result<AttemptRef> SeatSteps::begin(int64_t number, std::optional<StepIndex> fou
                 "step numbers must rise, but {} is ended, and the run has no step {} before it",
                 describe(*last_), number);
   }
-  in_hand_ = std::make_shared<StepAttempt>(StepAttempt{.serial = ++serials_,
-                                                       .number = number,
-                                                       .index = *found,
-                                                       .is_resend = *found < next_,
-                                                       .number_before = last_,
-                                                       .catalog = std::make_shared<StepCatalog>()});
+  in_hand_ =
+      std::make_shared<StepAttempt>(StepAttempt{.serial = ++serials_,
+                                                .number = number,
+                                                .index = *found,
+                                                .is_resend = *found < next_,
+                                                .number_before = last_,
+                                                .catalog = std::make_shared<StepCatalog>(marks_, *found)});
   return unsaved_[serials_] = in_hand_;
 }
 
@@ -90,6 +91,7 @@ Result<PartJob> SeatSteps::cut_ending(const AttemptRef& attempt) {
   if (attempt->unfinished_calls > 0)
     return fail(Code::kInvalid, "{} cannot end while a put to it is under way", describe(attempt->number));
   attempt->state = AttemptState::kHeld;
+  attempt->marks = attempt->catalog->given_marks();
   attempt->raw_ending_bytes = attempt->cutter.held_bytes();
   return PartJob{attempt, std::move(attempt->catalog), attempt->cutter.cut()};
 }
@@ -102,16 +104,12 @@ void SeatSteps::queue(const AttemptRef& attempt, pid_t thread) {
 }
 
 void SeatSteps::pass(const StepAttempt& attempt) {
+  marks_.note(attempt.index, attempt.marks);
   if (attempt.index == next_) {
     ++next_;
     last_ = attempt.number;
   }
   if (in_hand_.get() == &attempt) in_hand_.reset();
-}
-
-std::optional<Digest> SeatSteps::attributes_before(const StepAttempt& attempt) const {
-  if (attempt.is_resend || !saved_attributes_ || saved_attributes_->first + 1 != attempt.index) return {};
-  return saved_attributes_->second;
 }
 
 void SeatSteps::built(const PartJob& job, Result<OutgoingBlock> part) {
@@ -145,7 +143,6 @@ void SeatSteps::ended(const AttemptRef& attempt, const Result<SendReport>& answe
 void SeatSteps::save(const AttemptRef& attempt, const SendReport& report) {
   is_overtaken_ |= report.is_elsewhere;
   attempt->state = AttemptState::kSaved;
-  saved_attributes_ = {attempt->index, attempt->attributes};
   pass(*attempt);
   unsaved_.erase(attempt->serial);
 }
@@ -160,6 +157,7 @@ void SeatSteps::give_up(const AttemptRef& attempt, const Error& why) {
   for (const auto& [serial, later] : unsaved_) {
     if (!later->is_settled() && later->index >= attempt->index) drop(*later, follows);
   }
+  marks_.forget_from(attempt->index);
   next_ = attempt->index;
   last_ = attempt->number_before;
 }

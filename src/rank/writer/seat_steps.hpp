@@ -36,7 +36,7 @@ struct StepAttempt {
   std::vector<Digest> digests;  // Of the earlier parts that are built.
   size_t raw_ending_bytes = 0;
   std::optional<OutgoingBlock> ending;  // Once it is built, until it is queued.
-  Digest attributes;
+  StepAttributes marks;                 // Those that it gives, once it has all its parts.
 
   [[nodiscard]] bool is_settled() const { return state >= State::kSaved; }
 };
@@ -77,8 +77,6 @@ class SeatSteps {
   Result<PartJob> cut_ending(const AttemptRef& attempt);
   // Leaves a held attempt to the backlog.
   void queue(const AttemptRef& attempt, pid_t thread);
-  // The attributes that the pool has from the step before.
-  [[nodiscard]] std::optional<Digest> attributes_before(const StepAttempt& attempt) const;
   void built(const PartJob& job, Result<OutgoingBlock> part);
   // Follows Backlog::answered().
   void answered(Backlog::Ticket ticket, const Result<SendReport>& answer);
@@ -111,7 +109,7 @@ class SeatSteps {
   AttemptRef in_hand_;  // Open or held.
   std::map<uint64_t, AttemptRef> unsaved_;
   std::map<Backlog::Ticket, AttemptRef> by_ticket_;
-  std::optional<std::pair<StepIndex, Digest>> saved_attributes_;
+  LastingMarks marks_;
 };
 
 }  // namespace tp

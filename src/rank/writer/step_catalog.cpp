@@ -1,5 +1,6 @@
 #include "rank/writer/step_catalog.hpp"
 
+#include "common/format/missing_value.hpp"
 #include "common/format/narrowing.hpp"
 #include "common/format/text.hpp"
 
@@ -23,9 +24,26 @@ Result<PlacedArray> place_text(const FieldSpec& field, const UserArray& array) {
   });
 }
 
+// For cells that were taken as `taken` describes them, before the step gave the mark.
+Result<> check_late_mark(const FieldSpec& taken, const Attributes& mark) {
+  FieldSpec marked = taken;
+  marked.attributes = mark;
+  if (Result<> exact = check_missing_value(marked); !exact) return exact;
+  const auto moves_cells = [](const FieldSpec& field) {
+    const std::vector<double> marks = marks_of(field);
+    const bool has_its_own = missing_value_of(field) && (marks.size() == 1 || marks[0] != marks[1]);
+    return has_its_own && (field.narrowed || !MarkTwins(field).empty());
+  };
+  if (!moves_cells(taken) && !moves_cells(marked)) return {};
+  return fail(Code::kInvalid,
+              "field '{}': its missing_value bears on how its cells are stored, so give it with the step's "
+              "first put of the field",
+              taken.name);
+}
+
 }  // namespace
 
-Result<StepPiece> StepCatalog::place(UserPut& put, KnownFields& of_run) {
+Result<const FieldSpec*> StepCatalog::describe(UserPut& put, KnownFields& of_run) {
   if (put.level < 0 || put.level >= kMaxLevels) {
     return fail(Code::kInvalid, "the level of field {} is {}, but must be from 0 to {}",
                 quoted_text(put.field.name), put.level, kMaxLevels - 1);
@@ -36,18 +54,33 @@ Result<StepPiece> StepCatalog::place(UserPut& put, KnownFields& of_run) {
                 kMaxFieldsInAStep);
   }
   Attributes attributes = std::exchange(put.field.attributes, {});
+  if (entry.levels.empty()) {
+    entry.mark = mark_among(attributes);
+    if (entry.mark.empty()) entry.mark = earlier_.before(step_, name);
+  }
+  put.field.attributes = entry.mark;
   const Result<const FieldSpec*> field = enter(entry, put, of_run);
   if (!field) return fail(field.error());
   if (const Result<> added = add_attributes(name, std::move(attributes)); !added)
     return fail(Code::kInvalid, "field '{}': {}", name, added.error().message);
+  const Attributes mark = attributes_.contains(name) ? mark_among(attributes_.at(name)) : Attributes();
+  if (mark.empty() || mark == entry.mark) return *field;
+  for (const auto& [level, taken] : entry.levels) {
+    if (const Result<> harmless = check_late_mark(*taken, mark); !harmless) return fail(harmless.error());
+  }
+  return *field;
+}
 
+Result<StepPiece> StepCatalog::place(UserPut& put, KnownFields& of_run) {
+  const Result<const FieldSpec*> field = describe(put, of_run);
+  if (!field) return fail(field.error());
   const Result<PlacedArray> placed =
       put.kind == ArrayKind::kText ? place_text(**field, put.array) : place_array(**field, put.array);
   if (!placed) return fail(placed.error());
   if (!has_boxes(put.kind)) {
     const Digest value = digest_of({placed->values.data, placed->values.size_bytes()});
-    if (std::exchange(entry.value, value).value_or(value) != value)
-      return fail(Code::kInvalid, "'{}' has been put into this step with another value", name);
+    if (std::exchange(fields_.at((*field)->name).value, value).value_or(value) != value)
+      return fail(Code::kInvalid, "'{}' has been put into this step with another value", (*field)->name);
   }
   return StepPiece{*field, put.kind, static_cast<uint32_t>(put.level), placed->box, placed->values};
 }
@@ -117,11 +150,26 @@ Result<uint64_t> StepCatalog::add_rows(std::string_view table, std::span<const U
   return std::exchange(known.rows, known.rows + rows);
 }
 
+StepAttributes StepCatalog::given_marks() const {
+  StepAttributes marks;
+  for (const auto& [owner, attributes] : attributes_) {
+    if (Attributes mark = mark_among(attributes); !mark.empty()) marks[owner] = std::move(mark);
+  }
+  return marks;
+}
+
 Result<> StepCatalog::add_attributes(const std::string& owner, Attributes attributes) {
   if (attributes.empty()) return {};
   Attributes& known = attributes_[owner];
   if (known == attributes) return {};
   if (Result<> checked = check_attributes(attributes); !checked) return checked;
+  for (const auto& [name, value] : attributes) {
+    if (owner.empty() || !known.contains(name) || known.at(name) == value) continue;
+    return fail(
+        Code::kInvalid,
+        "attribute '{}' holds for all its boxes and levels in a step, but is given as {:.200} and as {:.200}",
+        name, to_string(known.at(name)), to_string(value));
+  }
   attribute_bytes_ -= size_in_bytes(known);
   attributes.merge(known);
   known = std::move(attributes);

@@ -5,6 +5,7 @@
 
 #include "common/format/part.hpp"
 #include "rank/writer/known_fields.hpp"
+#include "rank/writer/lasting_marks.hpp"
 #include "rank/writer/placement.hpp"
 
 namespace tp {
@@ -32,6 +33,7 @@ struct StepPiece {
   uint32_t level = 0;
   Box box;
   ArrayView values;
+  Inset inset{};
 
   [[nodiscard]] size_t stored_bytes() const { return values.cells() * size_of(field->dtype); }
 };
@@ -39,18 +41,22 @@ struct StepPiece {
 // Its errors are kInvalid, and name the cause.
 class StepCatalog {
  public:
+  StepCatalog(const LastingMarks& earlier, StepIndex step) : earlier_(earlier), step_(step) {}
+
   // Takes the field out of `put`. Placing the same array again changes nothing.
   Result<StepPiece> place(UserPut& put, KnownFields& of_run);
   // Makes room in a table for the rows of one call, and returns the first.
   Result<uint64_t> add_rows(std::string_view table, std::span<const UserPut> columns);
-  // Of a field, or of the run if `owner` is empty. A later value replaces an earlier one.
+  // Of a field, or of the run if `owner` is empty. Only for the run may a later value replace an earlier one.
   Result<> add_attributes(const std::string& owner, Attributes attributes);
+  [[nodiscard]] StepAttributes given_marks() const;
   StepAttributes take_attributes() { return std::move(attributes_); }
 
  private:
   struct Entry {
     ArrayKind kind = ArrayKind::kBoxes;
     std::map<uint32_t, FieldRef> levels;
+    Attributes mark;              // What held at its first put. It is the only attribute that `levels` have.
     std::optional<Digest> value;  // Of a scalar or a text.
   };
   struct Table {
@@ -59,7 +65,11 @@ class StepCatalog {
   };
 
   static Result<const FieldSpec*> enter(Entry& entry, UserPut& put, KnownFields& of_run);
+  // Gives the put's field, checked against all that the step has of it.
+  Result<const FieldSpec*> describe(UserPut& put, KnownFields& of_run);
 
+  const LastingMarks& earlier_;
+  StepIndex step_;
   std::unordered_map<std::string, Entry> fields_;
   std::map<std::string, Table, std::less<>> tables_;
   StepAttributes attributes_;

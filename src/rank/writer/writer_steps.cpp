@@ -230,18 +230,13 @@ void Writer::build_next_part(Lock lock) {
   StepAttempt& attempt = *job.attempt;
   if (attempt.is_settled()) return;
   const bool is_last = !job.ticket;
-  const std::optional<Digest> known = seat.steps->attributes_before(attempt);
   lock.unlock();
 
   // Only this thread writes the attempt's digests, and nobody reads them before its ending is built.
   Result<OutgoingBlock> part;
   try {
     PartContents contents{std::move(job.raw.arrays)};
-    if (is_last) {
-      contents.attributes = job.catalog->take_attributes();
-      attempt.attributes = digest_of(bytes_of(serialize(contents.attributes)));
-      contents.attributes_are_known = attempt.attributes == known;
-    }
+    if (is_last) contents.attributes = job.catalog->take_attributes();
     const PartPlace place{seat.run->declaration.id, attempt.index, attempt.number, seat.steps->seat(),
                           job.raw.n};
     part = build_part(place, contents).map([&](Record record) {
