@@ -94,7 +94,7 @@ TEST_F(WholeStepFiles, OneFieldTakesARequestForEachPackAndFetchesNoOther) {
   EXPECT_THAT(published.steps().value(), ::testing::ElementsAre(41));
   store->requests = store->bytes_read = 0;
   EXPECT_EQ(read(published, "f7").value(), sent(7));
-  EXPECT_LE(store->requests, 4 + 3);
+  EXPECT_LE(store->requests, 4 + 3 + 1);  // The last tells that the folder still has this run.
   EXPECT_LE(store->bytes_read, run.writers * kCells * sizeof(float) * 11 / 10);
 }
 

@@ -178,7 +178,9 @@ def test_many_steps_are_read_at_once_in_a_few_requests_each(served, tmp_path, na
     if how in ("series", "xarray"):
         assert_array_equal(found, np.arange(MANY) + 5)
     each = 2 + (name == "whole") + (how != "series")
-    assert len(served.asked) <= each * MANY + 30, collections.Counter(served.asked).most_common(5)
+    looks = served.asked.count(f"{name}/0/declaration")  # Whether the folder still has the same run.
+    assert looks <= 16
+    assert len(served.asked) - looks < each * MANY + 30, collections.Counter(served.asked).most_common(5)
 
 
 @pytest.mark.parametrize("name", ["declared", "whole"])

@@ -81,14 +81,15 @@ TEST_F(RunFiles, AManifestThatLandsInANamesakeIsWithdrawn) {
   const std::string key = layout::manifest(run_, 0);
   const Buffer own(std::string("own"));
   must(store_->put(key, {own}));
-  must(withdraw_from_namesake(*store_, run_, key, own));
+  RunFolder folder(*store_, run_);
+  must(withdraw_if_removed(folder, key, own));
   EXPECT_TRUE(has(key));
   archive();
   declare(namesake_);
   must(store_->put(key, {own}));
-  EXPECT_FALSE(withdraw_from_namesake(*store_, run_, key, Buffer(std::string("another"))));
+  EXPECT_FALSE(withdraw_if_removed(folder, key, Buffer(std::string("another"))));
   EXPECT_TRUE(has(key));
-  EXPECT_FALSE(withdraw_from_namesake(*store_, run_, key, own));
+  EXPECT_FALSE(withdraw_if_removed(folder, key, own));
   EXPECT_FALSE(has(key));
 }
 

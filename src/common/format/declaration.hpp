@@ -183,8 +183,9 @@ struct RunInfo {
   std::string owner;      // The user whose key declared it; empty for the pool's own key.
   uint64_t sequence = 0;  // Greater than that of every run of this name that existed then.
   bool has_intact_mark =
-      false;  // It was declared with layout::intact(), so that file's absence has a meaning.
-  MSGPACK_DEFINE(declaration, owner, sequence, has_intact_mark)
+      false;                   // It was declared with layout::intact(), so that file's absence has a meaning.
+  bool knows_nesting = false;  // Its declarer did, so its uid does not look nested by chance.
+  MSGPACK_DEFINE(declaration, owner, sequence, has_intact_mark, knows_nesting)
 
   // The lowest whose readers would not misread the run.
   [[nodiscard]] uint16_t format_version() const;

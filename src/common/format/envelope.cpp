@@ -38,8 +38,9 @@ const char* kind_name(uint16_t kind) {
 
 uint16_t newest_version(FileKind kind) {
   switch (kind) {
-    case FileKind::kStripe:
     case FileKind::kRunInfo:
+      return 4;
+    case FileKind::kStripe:
       return 3;
     case FileKind::kRecord:
     case FileKind::kPackIndex:

@@ -48,9 +48,23 @@ std::optional<std::string> unescape(std::string_view file_name) {
 std::string name_folder(std::string_view name) { return escape(name); }
 std::string owner(std::string_view name) { return name_folder(name) + "/.owner"; }
 std::string run_order(std::string_view name) { return name_folder(name) + "/.order"; }
-std::string run_folder(const RunId& run) { return name_folder(run.name) + '/' + escape(run.run); }
-uint64_t folder_hash(const RunId& run) { return checksum(bytes_of(run_folder(run))); }
-std::string declaration(const RunId& run) { return run_folder(run) + "/declaration"; }
+std::string home_folder(const RunId& run) { return name_folder(run.name) + '/' + escape(run.run); }
+
+std::string run_folder(const RunId& run) {
+  if (!is_nested(run.uid)) return home_folder(run);
+  return fmt::format("{}/{:016x}", home_folder(run), static_cast<uint64_t>(run.uid));
+}
+
+std::optional<RunUid> uid_in(std::string_view folder_name) {
+  uint64_t uid = 0;
+  std::from_chars(folder_name.data(), folder_name.data() + folder_name.size(), uid, 16);
+  if (!is_nested(RunUid{uid}) || fmt::format("{:016x}", uid) != folder_name) return std::nullopt;
+  return RunUid{uid};
+}
+
+uint64_t folder_hash(const RunId& run) { return checksum(bytes_of(home_folder(run))); }
+std::string used_name(const RunId& run) { return fmt::format(".names/{:016x}", folder_hash(run)); }
+std::string declaration(const RunId& run) { return home_folder(run) + "/declaration"; }
 std::string closed(const RunId& run) { return run_folder(run) + "/closed"; }
 std::string manifest_folder(const RunId& run) { return run_folder(run) + "/manifests"; }
 std::string manifest(const RunId& run, StepIndex step) { return manifest_folder(run) + '/' + numbered(step); }

@@ -20,6 +20,9 @@
 //   NAME/.launches/MARK/seats/...   (which process started the launch's ranks on each machine)
 //   NAME/.launches/MARK/starters/...  (which launch each such process belongs to)
 //   .unfinished/POOL/NOTE           (names a run that is open, or has unpublished blocks)
+//   .names/HASH                     (empty; a run has had this NAME/RUN, so the next is nested)
+//
+// A nested run has all but its declaration in NAME/RUN/UID.
 #pragma once
 
 #include "common/format/declaration.hpp"
@@ -34,7 +37,13 @@ std::optional<std::string> unescape(std::string_view file_name);
 std::string name_folder(std::string_view name);
 std::string owner(std::string_view name);
 std::string run_order(std::string_view name);
+// What a user moves or removes. Every run of that name has it.
+std::string home_folder(const RunId& run);
+// Where this run's files are. Only a whole id tells.
 std::string run_folder(const RunId& run);
+// Of the nested run whose folder has this name.
+std::optional<RunUid> uid_in(std::string_view folder_name);
+std::string used_name(const RunId& run);
 uint64_t folder_hash(const RunId& run);
 std::string declaration(const RunId& run);
 std::string closed(const RunId& run);

@@ -186,8 +186,7 @@ class AgreeingStore final : public Store {
     return chosen;
   }
 
-  Result<bool> create_under(const std::string& /*head*/, const std::string& key,
-                            const Buffers& contents) override {
+  Result<bool> create_agreed(const std::string& key, const Buffers& contents) override {
     Result<bool> created = store_->create(key, contents);
     if (Agreement agreement(*store_, key); !created && agreement.look()) agreement.prune();
     return created;

@@ -77,9 +77,8 @@ class BallastedStore final : public ForwardingStore {
   Result<bool> create(const std::string& key, const Buffers& contents) override {
     return with_room(key, contents, [&] { return shard_->create(key, contents); });
   }
-  Result<bool> create_under(const std::string& head, const std::string& key,
-                            const Buffers& contents) override {
-    return with_room(key, contents, [&] { return shard_->create_under(head, key, contents); });
+  Result<bool> create_agreed(const std::string& key, const Buffers& contents) override {
+    return with_room(key, contents, [&] { return shard_->create_agreed(key, contents); });
   }
   Result<std::optional<Buffer>> agree(const std::string& key, const Buffer& mine) override {
     return with_room(key, {mine}, [&] { return shard_->agree(key, mine); });

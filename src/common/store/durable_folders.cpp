@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "common/store/held_folder.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/posix_access.hpp"
 
@@ -11,17 +12,19 @@ namespace {
 
 constexpr size_t kMaxOpenFolders = 256;
 
-SystemResult<Descriptor> open_or_make(const Descriptor& root, const std::string& key) {
-  auto found = open_folder(root, key);
-  if (found || !is_absent(found.error()) || key.empty()) return found;
+SystemResult<Descriptor> open_or_make(const Descriptor& root, const Place& place) {
+  const auto& [base, path] = place;
+  auto found = open_folder(*base, path);
+  if (found || !is_absent(found.error()) || path.empty()) return found;
   std::string folder;
-  for (const std::string_view part : split(key, '/')) {
-    const SystemResult<mode_t> mode = mode_for_folder(root, folder.append(part));
+  for (const std::string_view part : split(path, '/')) {
+    folder.append(part);
+    const SystemResult<mode_t> mode = base == &root ? mode_for_folder(root, folder) : ACCESSPERMS;
     if (!mode) return tl::unexpected(mode.error());
     folder.push_back('/');
-    if (::mkdirat(root.number(), folder.c_str(), *mode) < 0 && errno != EEXIST) return last_error();
+    if (::mkdirat(base->number(), folder.c_str(), *mode) < 0 && errno != EEXIST) return last_error();
   }
-  return open_folder(root, key);
+  return open_folder(*base, path);
 }
 
 SystemResult<> sync_ancestors(const Descriptor& folder) {
@@ -40,14 +43,19 @@ SystemResult<> sync_ancestors(const Descriptor& folder) {
 
 SystemResult<DurableFolders::Folder> DurableFolders::open(const Descriptor& root, const std::string& key) {
   if (Folder known = find(root, key)) return known;
-  auto folder = open_or_make(root, key);
+  const SystemResult<Place> place = HeldFolder::locate(root, key);
+  if (!place) return tl::unexpected(place.error());
+  auto folder = open_or_make(root, *place);
   if (!folder) return tl::unexpected(folder.error());
   // Only now: a parent cannot be removed and made anew while this folder is in it.
   const auto sync_parent = [](const Folder& parent) { return sync_folder(*parent); };
+  // The store's root, or a held folder, whose parent may no longer be where its key says.
+  const bool is_base = place->path.empty();
+  const bool is_in_place = !key.empty() && (!is_base || identity_of(root, key) == identity_of(*folder, ""));
   const auto synced =
-      key.empty() ? sync_ancestors(*folder) : open(root, folder_of(key)).and_then(sync_parent);
+      is_in_place ? open(root, folder_of(key)).and_then(sync_parent) : sync_ancestors(*folder);
   // A second sync would prove nothing, so a folder that is still empty is made anew.
-  if (!synced && !key.empty()) ::unlinkat(root.number(), key.c_str(), AT_REMOVEDIR);
+  if (!synced && !is_base) ::unlinkat(place->base->number(), place->path.c_str(), AT_REMOVEDIR);
   if (!synced) return tl::unexpected(synced.error());
   return remember(key, std::move(*folder));
 }
@@ -63,7 +71,9 @@ DurableFolders::Folder DurableFolders::find(const Descriptor& root, const std::s
     const std::lock_guard lock(mutex_);
     if (const auto found = known_.find(key); found != known_.end()) known = found->second;
   }
-  return known.folder && identity_of(root, key) == known.identity ? known.folder : nullptr;
+  if (!known.folder) return nullptr;
+  const SystemResult<Place> place = HeldFolder::locate(root, key);
+  return place && identity_of(*place->base, place->path) == known.identity ? known.folder : nullptr;
 }
 
 SystemResult<DurableFolders::Folder> DurableFolders::remember(const std::string& key, Descriptor folder) {

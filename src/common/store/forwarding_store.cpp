@@ -19,9 +19,8 @@ Result<bool> ForwardingStore::create(const std::string& key, const Buffers& cont
   return target().and_then([&](Store* store) { return store->create(key, contents); });
 }
 
-Result<bool> ForwardingStore::create_under(const std::string& head, const std::string& key,
-                                           const Buffers& contents) {
-  return target().and_then([&](Store* store) { return store->create_under(head, key, contents); });
+Result<bool> ForwardingStore::create_agreed(const std::string& key, const Buffers& contents) {
+  return target().and_then([&](Store* store) { return store->create_agreed(key, contents); });
 }
 
 void ForwardingStore::expect_create(const std::string& key) {

@@ -8,19 +8,18 @@ namespace tp {
 class ForwardingStore : public Store {
  public:
   Result<> put(const std::string& key, const Buffers& contents) override;
-  Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) final;
+  Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override;
   std::optional<StoreSpace> space() final;
   Result<bool> create(const std::string& key, const Buffers& contents) override;
-  Result<bool> create_under(const std::string& head, const std::string& key,
-                            const Buffers& contents) override;
+  Result<bool> create_agreed(const std::string& key, const Buffers& contents) override;
   void expect_create(const std::string& key) final;
   Result<std::optional<Buffer>> agree(const std::string& key, const Buffer& mine) override;
   Result<> end_agreement(const std::string& key) final;
   bool agrees_first() final;
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
-  Result<std::vector<StoreEntry>> list(const std::string& folder) final;
-  Result<> remove(const std::string& key) final;
-  Result<> sync(const std::string& folder) final;
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override;
+  Result<> remove(const std::string& key) override;
+  Result<> sync(const std::string& folder) override;
   std::vector<Store*> parts() override;
   Result<StoreRoot*> root() final;
   [[nodiscard]] size_t calls_at_once() const final;

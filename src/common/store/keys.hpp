@@ -15,6 +15,10 @@ Result<> check_folder(std::string_view folder);
 
 // "a/b" for "a/b/c"; "" for "c".
 std::string folder_of(std::string_view key);
+// True for the folder itself, and for every key under it.
+inline bool is_within(std::string_view folder, std::string_view key) {
+  return key.starts_with(folder) && (key.size() == folder.size() || key[folder.size()] == '/');
+}
 
 // There is at least one part.
 std::vector<std::string_view> split(std::string_view text, char separator);

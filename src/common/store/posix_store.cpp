@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "common/store/durable_folders.hpp"
+#include "common/store/held_folder.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/posix_access.hpp"
 #include "common/store/store_root.hpp"
@@ -16,29 +17,27 @@ namespace fs = std::filesystem;
 // A write starts again when its folder, or its temporary file, is cleared away under it.
 constexpr int kMaxWriteAttempts = 16;
 
+SystemResult<Descriptor> open_place(const Place& folder) { return open_folder(*folder.base, folder.path); }
+
 // Repeats a call on `key` that finds it absent. NFS remembers that a name was absent until it next checks the
 // folder, which opening the folder makes it do.
 template <class Call>
 auto afresh(const Descriptor& root, const std::string& key, Call call) {
-  if (auto first = call(); first || !is_absent(first.error())) return first;
+  const auto attempt = [&] { return HeldFolder::locate(root, key).and_then(call); };
+  if (auto first = attempt(); first || !is_absent(first.error())) return first;
   std::string folder = folder_of(key);
-  while (!open_folder(root, folder) && !folder.empty()) folder = folder_of(folder);
-  return call();
+  while (!HeldFolder::locate(root, folder).and_then(open_place) && !folder.empty())
+    folder = folder_of(folder);
+  return attempt();
 }
 
 SystemResult<Descriptor> find_folder(const Descriptor& root, const std::string& key) {
-  return afresh(root, key, [&] { return open_folder(root, key); });
+  return afresh(root, key, open_place);
 }
 
 bool has_two_names(const Descriptor& file) {
   struct stat status {};
   return ::fstat(file.number(), &status) == 0 && !S_ISDIR(status.st_mode) && status.st_nlink > 1;
-}
-
-bool parent_lacks(const Descriptor& folder, const std::string& name) {
-  struct stat status {};
-  const auto found = outcome_of(::fstatat(folder.number(), ("../" + name).c_str(), &status, 0));
-  return !found && is_absent(found.error());
 }
 
 SystemResult<std::vector<StoreEntry>> read_entries(const Descriptor& folder) {
@@ -65,8 +64,10 @@ SystemResult<std::vector<StoreEntry>> read_entries(const Descriptor& folder) {
 
 // As in an object store, a folder lasts only as long as it has files.
 void remove_empty_folders(const Descriptor& root, std::string folder) {
-  while (!folder.empty() && ::unlinkat(root.number(), folder.c_str(), AT_REMOVEDIR) == 0)
-    folder = folder_of(folder);
+  for (; !folder.empty(); folder = folder_of(folder)) {
+    const SystemResult<Place> at = HeldFolder::locate(root, folder);
+    if (!at || ::unlinkat(at->base->number(), at->path.c_str(), AT_REMOVEDIR) != 0) return;
+  }
 }
 
 // For the calls to which an absent key is as good as an empty one.
@@ -84,7 +85,7 @@ class PosixStore final : public Store {
   }
 
   Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override {
-    return write(key, contents, IfPresent::kReplace, "", free_bytes).map([](bool) {});
+    return write(key, contents, IfPresent::kReplace, free_bytes).map([](bool) {});
   }
 
   std::optional<StoreSpace> space() override { return root_.open().map(space_of).value_or(std::nullopt); }
@@ -93,15 +94,11 @@ class PosixStore final : public Store {
     return write(key, contents, IfPresent::kKeep);
   }
 
-  Result<bool> create_under(const std::string& head, const std::string& key,
-                            const Buffers& contents) override {
-    return write(key, contents, IfPresent::kKeep, head);
-  }
-
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
     return in_root<Buffer>("read", key, [&](const Descriptor& root) {
-      const auto file = afresh(root, key, [&] { return Descriptor::open(root.number(), key, O_RDONLY); });
+      const auto file = afresh(
+          root, key, [](const Place& at) { return Descriptor::open(at.base->number(), at.path, O_RDONLY); });
       return file.and_then([&](const Descriptor& opened) {
         const auto synced = has_two_names(opened) ? sync_for_reader(root, folder_of(key)) : SystemResult<>();
         return synced.and_then([&] { return read_range(opened, offset, size); });
@@ -120,8 +117,9 @@ class PosixStore final : public Store {
   Result<> remove(const std::string& key) override {
     if (auto valid = check_key(key); !valid) return valid;
     return empty_if_absent(in_root<void>("remove", key, [&](const Descriptor& root) {
-      const auto removed =
-          afresh(root, key, [&] { return outcome_of(::unlinkat(root.number(), key.c_str(), 0)); });
+      const auto removed = afresh(root, key, [](const Place& at) {
+        return outcome_of(::unlinkat(at.base->number(), at.path.c_str(), 0));
+      });
       const bool is_folder = !removed && removed.error() == std::errc::is_a_directory;
       remove_empty_folders(root, is_folder ? key : folder_of(key));
       return is_folder ? SystemResult<>() : removed;
@@ -176,7 +174,7 @@ class PosixStore final : public Store {
   }
 
   Result<bool> write(const std::string& key, const Buffers& contents, IfPresent if_present,
-                     const std::string& head = "", uint64_t leaves_free = 0) {
+                     uint64_t leaves_free = 0) {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
     const Result<Descriptor> root = root_.open_to_write();
     if (!root) return fail(root.error());
@@ -185,10 +183,6 @@ class PosixStore final : public Store {
     const AsStoreOwner as_owner(*root, folder);
     for (int attempt = 1;; ++attempt) {
       const auto opened = folders_.open(*root, folder);
-      if (opened && !head.empty() && parent_lacks(**opened, fs::path(head).filename())) {
-        remove_empty_folders(*root, folder);
-        return fail(Code::kNotFound, "{} does not exist", path_of(head));
-      }
       const auto written = opened.and_then([&](const DurableFolders::Folder& found) {
         return write_file(*found, name, contents, if_present, leaves_free);
       });

@@ -2,16 +2,11 @@
 
 #include "common/format/envelope.hpp"
 #include "common/format/layout.hpp"
-#include "common/format/missing_value.hpp"
 #include "common/store/deletions.hpp"
-#include "common/store/keys.hpp"
+#include "common/store/run_folder.hpp"
 
 namespace tp {
 namespace {
-
-tl::unexpected<Error> damaged(const std::string& key, std::string_view cause) {
-  return fail(Code::kCorrupt, "{}: {}", key, cause);
-}
 
 template <class T>
 Result<T> read_wrapped(Store& store, const std::string& key, FileKind kind) {
@@ -20,56 +15,6 @@ Result<T> read_wrapped(Store& store, const std::string& key, FileKind kind) {
   auto value = unwrap<T>(kind, bytes->span());
   if (!value) return damaged(key, value.error().message);
   return value;
-}
-
-bool has_entry(const RunId& run, std::span<const StoreEntry> entries, const std::string& key) {
-  return std::ranges::any_of(
-      entries, [&](const StoreEntry& entry) { return key == layout::run_folder(run) + '/' + entry.name; });
-}
-
-bool has_ledger(const RunId& run, std::span<const StoreEntry> entries) {
-  return has_entry(run, entries, layout::ledger_folder(run)) ||
-         has_entry(run, entries, layout::epoch_folder(run)) || has_entry(run, entries, layout::closed(run)) ||
-         has_entry(run, entries, layout::manifest_folder(run));
-}
-
-// Helpers that had not heard of a folder's removal may have written a little there since, but never what
-// comes with the declaration.
-Result<bool> was_declared(Store& store, const RunId& run) {
-  const auto entries = store.list(layout::run_folder(run));
-  if (!entries) return fail(entries.error());
-  if (!has_ledger(run, *entries) && !has_entry(run, *entries, layout::steps_folder(run))) return false;
-  if (has_entry(run, *entries, layout::intact(run))) return true;
-  return has_file(store, layout::claim(run, 0)).and_then([&](bool claimed) {
-    return claimed ? Result<bool>(true) : has_file(store, layout::manifest(run, 0));
-  });
-}
-
-tl::unexpected<Error> lost_declaration(const RunId& run) {
-  return damaged(layout::declaration(run),
-                 "it is missing, although the run has other files. Restore it, or remove the run's folder");
-}
-
-Result<RunInfo> read_declaration(Store& store, const RunId& run) {
-  const auto read = [&] {
-    return read_wrapped<RunInfo>(store, layout::declaration(run), FileKind::kRunInfo);
-  };
-  Result<RunInfo> info = read();
-  if (info || info.error().code != Code::kNotFound) return info;
-  const Result<bool> declared = was_declared(store, run);
-  if (!declared) return fail(declared.error());
-  if (!*declared) return info;
-  info = read();  // It may have been declared in between.
-  if (info || info.error().code != Code::kNotFound) return info;
-  return lost_declaration(run);
-}
-
-Result<RunInfo> create_declaration(Store& store, RunInfo mine) {
-  const RunId& run = mine.declaration.id;
-  mine.has_intact_mark = true;
-  const Result<bool> created = store.create(layout::declaration(run), {wrap(FileKind::kRunInfo, mine)});
-  if (!created) return fail(created.error());
-  return *created ? mine : read_run_info(store, run.by_name());
 }
 
 }  // namespace
@@ -91,63 +36,12 @@ Result<std::map<uint64_t, uint64_t>> list_numbered(Store& store, const std::stri
   return sizes;
 }
 
-Result<RunInfo> declare_run(Store& store, RunInfo mine) {
-  const RunId& run = mine.declaration.id;
-  Result<RunInfo> known = read_declaration(store, run);
-  // Also if it is there, since its writer may have died before it was durable.
-  if (known) return create_declaration(store, std::move(mine));
-  if (known.error().code != Code::kNotFound) return known;
-  // It would inherit the ledger of a run that was removed.
-  const auto entries = store.list(layout::run_folder(run));
-  if (!entries) return fail(entries.error());
-  if (has_ledger(run, *entries) && !read_declaration(store, run)) return lost_declaration(run);
-  return declare_new_run(store, std::move(mine));
-}
-
-Result<RunInfo> declare_new_run(Store& store, RunInfo mine) {
-  for (const FieldSpec& field : mine.declaration.fields) {
-    if (const Result<> exact = check_missing_value(field); !exact) return fail(exact.error());
-  }
-  return store.create(layout::intact(mine.declaration.id), {}).and_then([&](bool /*is_first*/) {
-    return create_declaration(store, std::move(mine));
+Result<bool> is_run_deleted(Store& store, const RunId& run) {
+  const Result<bool> deleted = identify_run(store, run).and_then([&](const RunId& id) {
+    RunFolder folder(store, id);
+    return has_file(folder, layout::deleted(id));
   });
-}
-
-Result<RunInfo> read_run_info(Store& store, const RunId& run) {
-  const std::string key = layout::declaration(run);
-  if (!check_key(key)) return fail(Code::kNotFound, "no run has so long a name");
-  auto info = read_declaration(store, run);
-  if (!info) return info;
-  auto declaration = normalize(std::move(info->declaration));
-  if (!declaration) return damaged(key, declaration.error().message);
-  info->declaration = std::move(*declaration);
-  // The folder names the run, so that it can be copied or renamed.
-  RunId& id = info->declaration.id;
-  id = {run.name, run.run, id.uid == uid_of_earlier_run(id) ? uid_of_earlier_run(run) : id.uid};
-  if (!run.finds(id)) return fail(Code::kNotFound, "another run has taken the name {}", to_string(run));
-  return info;
-}
-
-Result<std::vector<RunInfo>> list_runs(Store& store, const std::string& name) {
-  std::vector<RunInfo> runs;
-  if (!check_name("a name", name)) return runs;
-  const auto entries = store.list(layout::name_folder(name));
-  if (!entries) return fail(entries.error());
-  for (const StoreEntry& entry : *entries) {
-    const auto run = layout::unescape(entry.name);
-    if (!entry.is_folder || !run) continue;
-    auto info = read_run_info(store, {name, *run});
-    if (!info && info.error().code == Code::kCorrupt &&
-        has_file(store, layout::deleted({name, *run})).value_or(false))
-      continue;
-    if (info) {
-      runs.push_back(std::move(*info));
-    } else if (info.error().code != Code::kNotFound) {
-      return fail(info.error());
-    }
-  }
-  std::ranges::stable_sort(runs, {}, &RunInfo::sequence);
-  return runs;
+  return !deleted && is_removal(deleted.error()) ? false : deleted;
 }
 
 Result<StepIndex> count_published(Store& store, const RunId& run) {
@@ -206,7 +100,7 @@ Result<uint64_t> newest_generation(Store& store, const RunId& run) {
 }
 
 Result<> mark_closed(Store& store, const RunId& run, const Closing& closing) {
-  return store.put(layout::closed(run), {wrap(FileKind::kClosing, closing)});
+  return RunFolder(store, run).put(layout::closed(run), {wrap(FileKind::kClosing, closing)});
 }
 
 Result<std::optional<Closing>> read_closing(Store& store, const RunId& run) {

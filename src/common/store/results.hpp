@@ -4,7 +4,7 @@
 #include "common/format/envelope.hpp"
 #include "common/format/ledger_snapshot.hpp"
 #include "common/format/manifest.hpp"
-#include "common/store/store.hpp"
+#include "common/store/declarations.hpp"
 
 namespace tp {
 
@@ -17,6 +17,10 @@ inline bool is_damage(const Error& error) {
   return error.code == Code::kCorrupt || error.code == Code::kNotFound;
 }
 
+inline tl::unexpected<Error> damaged(const std::string& key, std::string_view cause) {
+  return fail(Code::kCorrupt, "{}: {}", key, cause);
+}
+
 // What the file holds once this call has made sure that there is one.
 template <class T>
 Result<T> first_of(Store& store, const std::string& key, FileKind kind, const T& mine) {
@@ -26,16 +30,8 @@ Result<T> first_of(Store& store, const std::string& key, FileKind kind, const T&
   return store.read_all(key).and_then([&](const Buffer& bytes) { return unwrap<T>(kind, bytes.span()); });
 }
 
-// The declaration that counts: `mine`, unless the run has one. kCorrupt if it had one, which is lost.
-// kInvalid for one that earlier versions took, and that is refused to new runs alone.
-Result<RunInfo> declare_run(Store& store, RunInfo mine);
-// The same, for a caller that has seen that the run has no folder.
-Result<RunInfo> declare_new_run(Store& store, RunInfo mine);
-// Its id has the uid. kNotFound if the run was never declared, or `run` has a uid and the store has another
-// of its name. kCorrupt if its declaration is damaged or lost.
-Result<RunInfo> read_run_info(Store& store, const RunId& run);
-// The declared runs of a simulation, oldest first. kCorrupt if one is damaged, unless it was deleted.
-Result<std::vector<RunInfo>> list_runs(Store& store, const std::string& name);
+// True if `rm --all` has deleted this very run, or the one that has this name.
+Result<bool> is_run_deleted(Store& store, const RunId& run);
 
 // Steps are published in order, so the last manifest tells how many are, even if an earlier one is lost.
 Result<StepIndex> count_published(Store& store, const RunId& run);

@@ -1,55 +1,71 @@
 #include "common/store/run_files.hpp"
 
 #include "common/format/layout.hpp"
+#include "common/store/keys.hpp"
 #include "common/store/results.hpp"
 
 namespace tp {
 namespace {
 
-// False if the run is not in the store, or has left during the write. An object store has no write that
-// depends on another file, so such a write may begin a new folder, which is cleared away again. In a
-// namesake's folder the file stays: a manifest there may name it by now, and otherwise it is garbage.
+// An object store has no write that depends on another file, so one may land where a run's folder was. True
+// if such a file can be cleared away. A namesake with the same keys may have made it its own.
+Result<bool> may_clear_stray(Store& store, const RunId& run) {
+  const Result<bool> is_folder = is_folder_store(store);
+  if (!is_folder || *is_folder) return is_folder.map(std::logical_not());
+  return identify_run(store, run.by_name()).and_then([&](const RunId& there) -> Result<bool> {
+    if (layout::run_folder(there) != layout::run_folder(run)) return true;
+    return is_in_store(store, there).map(std::logical_not());
+  });
+}
+
+// False if the run is not in the store, or has left during the write.
 Result<bool> write_in_folder(Store& store, const RunId& run, const std::string& key, const WriteFile& write) {
-  if (Result<bool> before = is_in_store(store, run); !before || !*before) return before;
-  const Result<> written = write(key);
-  const Result<bool> after = is_in_store(store, run);
-  if (!after || *after) return written.and_then([&] { return after; });
-  return is_in_store(store, run.by_name())
-      .and_then([&](bool has_namesake) { return has_namesake ? Result<>() : store.remove(key); })
+  bool has_begun = false;
+  const Result<> written = RunFolder(store, run).write(key, [&] {
+    has_begun = true;
+    return write(key);
+  });
+  if (written || !is_removal(written.error())) return written.map([] { return true; });
+  if (!has_begun) return false;
+  return may_clear_stray(store, run)
+      .and_then([&](bool may) { return may ? store.remove(key) : Result<>(); })
       .map([] { return false; });
 }
 
-// The keys that the files of steps that are aside would have in the run's folder.
+// Adds the keys that the files which are aside for this folder would have in it.
+Result<> add_files_aside(Store& store, const RunId& run, const std::string& folder,
+                         std::vector<std::string>& keys) {
+  const Result<std::vector<StoreEntry>> entries = store.list(aside(run, folder));
+  if (!entries) return fail(entries.error());
+  for (const StoreEntry& entry : *entries) {
+    const std::string key = folder + '/' + entry.name;
+    if (entry.is_file_ending("")) keys.push_back(key);
+    if (!entry.is_folder || !layout::number_in(entry.name)) continue;
+    if (Result<> added = add_files_aside(store, run, key, keys); !added) return added;
+  }
+  return {};
+}
+
+// In the order in which steps get their files.
 Result<std::vector<std::string>> step_files_aside(Store& store, const RunId& run) {
-  const auto steps = store.list(aside(run, layout::steps_folder(run)));
-  if (!steps) return fail(steps.error());
+  const Result<std::vector<StoreEntry>> there = store.list(aside(run, layout::run_folder(run)));
+  if (!there) return fail(there.error());
   std::vector<std::string> keys;
-  for (const StoreEntry& step : *steps) {
-    const std::optional<StepIndex> index = layout::number_in(step.name);
-    if (!index) continue;
-    const Result<std::vector<StoreEntry>> files = store.list(aside(run, layout::step_folder(run, *index)));
-    if (!files) return fail(files.error());
-    for (const StoreEntry& file : *files) {
-      if (file.is_file_ending("")) keys.push_back(layout::step_file(run, *index, file.name));
-    }
+  for (const std::string& folder : {layout::steps_folder(run), layout::number_folder(run),
+                                    layout::attribute_folder(run), layout::manifest_folder(run)}) {
+    if (std::ranges::count(*there, folder.substr(folder.rfind('/') + 1), &StoreEntry::name) == 0) continue;
+    if (const Result<> added = add_files_aside(store, run, folder, keys); !added) return fail(added.error());
   }
   return keys;
 }
 
 }  // namespace
 
-Result<bool> is_in_store(Store& store, const RunId& run) {
-  const Result<RunInfo> info = read_run_info(store, run);
-  if (!info && !is_damage(info.error())) return fail(info.error());
-  return info || info.error().code != Code::kNotFound;
-}
-
 std::string aside(const RunId& run, const std::string& key) {
   return fmt::format(".removed/{:016x}/{}", static_cast<uint64_t>(run.uid), key);
 }
 
 Result<bool> write_run_file(Store& store, const RunId& run, const std::string& key, const WriteFile& write) {
-  if (run.uid == RunUid::kUnknown) return write(key).map([] { return true; });  // A name has only its folder.
   if (Result<bool> placed = write_in_folder(store, run, key, write); !placed || *placed) return placed;
   // The folder may have come back meanwhile, and its assembler have looked here already.
   return write(aside(run, key)).and_then([&] { return bring_back(store, run); }).map([](bool /*moved*/) {
@@ -57,16 +73,22 @@ Result<bool> write_run_file(Store& store, const RunId& run, const std::string& k
   });
 }
 
-Result<> withdraw_from_namesake(Store& store, const RunId& run, const std::string& key,
-                                const Buffer& contents) {
-  const Result<RunInfo> there = read_run_info(store, run.by_name());
-  if (!there && !is_damage(there.error())) return fail(there.error());
-  if (!there || run.finds(there->declaration.id)) return {};
+// Others may have seen the file in the run's folder, and let their copies go. So it is kept.
+Result<> withdraw_if_removed(RunFolder& folder, const std::string& key, const Buffer& contents) {
+  const Result<> there = folder.check();
+  if (there || !is_removal(there.error())) return there;
+  Store& store = folder.whole_store();
+  const Result<bool> may_clear = may_clear_stray(store, folder.run());
+  if (!may_clear) return fail(may_clear.error());
+  // Only its bytes tell it from a namesake's.
+  if (!*may_clear && (contents.empty() || folder.check())) return there;
   const Result<Buffer> found = store.read_all(key);
   if (!found && found.error().code != Code::kNotFound) return fail(found.error());
-  const Result<> removed = found && found->text() == contents.text() ? store.remove(key) : Result<>();
-  if (!removed) return removed;
-  return fail(Code::kUnavailable, "the run has been removed from the store");
+  if (!found || found->text() != contents.text()) return there;
+  return store.put(aside(folder.run(), key), {contents})
+      .and_then([&] { return store.remove(key); })
+      .and_then([&] { return bring_back(store, folder.run()); })
+      .and_then([&](bool /*moved*/) { return there; });
 }
 
 Result<bool> bring_back(Store& store, const RunId& run) {
@@ -75,7 +97,8 @@ Result<bool> bring_back(Store& store, const RunId& run) {
   for (const std::string& key : *keys) {
     const Result<bool> placed = write_in_folder(store, run, key, [&](const std::string& home) {
       return store.read_all(aside(run, key)).and_then([&](const Buffer& bytes) {
-        return store.put(home, {bytes});
+        if (is_within(layout::steps_folder(run), home)) return store.put(home, {bytes});
+        return store.create(home, {bytes}).map([](bool /*is_first*/) {});
       });
     });
     if (!placed && placed.error().code == Code::kNotFound) continue;  // Another helper has moved it.

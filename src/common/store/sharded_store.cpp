@@ -42,10 +42,8 @@ class ShardedStore final : public Store {
     return ready_to_create(key).and_then([&] { return home_of(key).agree(key, mine); });
   }
 
-  // The head may be in another shard.
-  Result<bool> create_under(const std::string& /*head*/, const std::string& key,
-                            const Buffers& contents) override {
-    return ready_to_create(key).and_then([&] { return home_of(key).create_under("", key, contents); });
+  Result<bool> create_agreed(const std::string& key, const Buffers& contents) override {
+    return ready_to_create(key).and_then([&] { return home_of(key).create_agreed(key, contents); });
   }
 
   Result<> end_agreement(const std::string& key) override {

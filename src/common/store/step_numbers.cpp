@@ -9,14 +9,10 @@
 namespace tp {
 
 Result<> create_lasting_file(Store& store, const RunId& run, const std::string& key, const Buffer& contents) {
-  const Result<bool> is_there = is_in_store(store, run);
-  if (!is_there || !*is_there) return fail(is_there ? removed_error(run) : is_there.error());
-  Result<bool> created = store.create_under(layout::declaration(run), key, {contents});
-  // A run that has only lost its declaration goes on.
-  if (!created && created.error().code == Code::kNotFound && is_in_store(store, run).value_or(false))
-    created = store.create(key, {contents});
-  return created.and_then(
-      [&](bool /*by_this_call*/) { return withdraw_from_namesake(store, run, key, contents); });
+  RunFolder folder(store, run);
+  return folder.check()
+      .and_then([&] { return folder.create_agreed(key, {contents}); })
+      .and_then([&](bool /*by_this_call*/) { return withdraw_if_removed(folder, key, contents); });
 }
 
 Result<> note_step_number(Store& store, const RunId& run, StepIndex step, int64_t number,

@@ -56,11 +56,8 @@ class Store {
   // and another's are chosen. Nothing if it finds the file there. Any later creator of the key may write
   // them.
   virtual Result<std::optional<Buffer>> agree(const std::string& /*key*/, const Buffer& mine) { return mine; }
-  // Like create(), with those bytes, for a file that belongs with the file `head`, if any, one folder further
-  // up. A store whose folders can be renamed puts it wherever `head` has gone meanwhile, or else gives
-  // kNotFound.
-  virtual Result<bool> create_under(const std::string& /*head*/, const std::string& key,
-                                    const Buffers& contents) {
+  // Like create(), with those bytes.
+  virtual Result<bool> create_agreed(const std::string& key, const Buffers& contents) {
     return create(key, contents);
   }
   // Removes what agree() has written, once the file exists.

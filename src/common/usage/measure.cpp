@@ -27,7 +27,9 @@ Result<std::shared_ptr<RunUsage>> identify(Store& store, const RunId& id) {
     return unwrap<std::string>(FileKind::kOwner, bytes.span());
   });
   if (!owner && !is_damage(owner.error())) return fail(owner.error());
-  return std::make_shared<RunUsage>(RunUsage{id, owner.value_or("")});
+  return identify_run(store, id).map([&](const RunId& found) {
+    return std::make_shared<RunUsage>(RunUsage{found, owner.value_or("")});
+  });
 }
 
 std::map<StepIndex, StepUsage> read_tally(Store& store, const RunId& run) {
@@ -108,7 +110,7 @@ Result<> measure_run(Store& store, RunUsage& run, const std::vector<StoreEntry>&
   });
 }
 
-// Null if the folder is no run's.
+// Null if the folder is no run's. `id` is a guess at which run has it.
 Result<std::shared_ptr<const RunUsage>> usage_of(Store& store, const RunId& id, Measuring& how) {
   const std::string folder = layout::run_folder(id);
   const Result<std::vector<StoreEntry>> entries = store.list(folder);
@@ -123,9 +125,13 @@ Result<std::shared_ptr<const RunUsage>> usage_of(Store& store, const RunId& id, 
   const bool is_unused = how.runs_in_use && !how.runs_in_use->contains(id.run) && !grows_without_writers;
   if (before && before->is_quiet && before->outline == outline && is_unused) return before;
 
-  const Result<std::shared_ptr<RunUsage>> found = identify(store, id);
+  const Result<std::shared_ptr<RunUsage>> found = identify(store, id.by_name());
   if (!found || !*found) return found;
   RunUsage& run = **found;
+  if (layout::run_folder(run.id) != folder) {
+    how.before.erase(id.run);
+    return usage_of(store, run.id, how);
+  }
   if (!before || before->id != run.id) before = std::make_shared<const RunUsage>(RunUsage{.since = how.now});
   const bool reads_tally = before->steps.empty() && has(tally_key(id));
   run.outline = outline;
@@ -162,7 +168,9 @@ Result<SimulationUsage> measure_simulation(Store& store, const std::string& name
   if (!runs) return fail(runs.error());
   SimulationUsage usage;
   for (const std::string& run : *runs) {
-    const Result<std::shared_ptr<const RunUsage>> measured = usage_of(store, {name, run}, how);
+    const std::shared_ptr<const RunUsage> before = how.before[run];
+    const Result<std::shared_ptr<const RunUsage>> measured =
+        usage_of(store, before ? before->id : RunId{name, run}, how);
     if (!measured) return fail(measured.error());
     if (*measured) usage[run] = *measured;
   }

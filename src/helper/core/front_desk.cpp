@@ -3,6 +3,7 @@
 #include "common/async/heartbeat.hpp"
 #include "common/protocol/tuning.hpp"
 #include "common/store/results.hpp"
+#include "common/store/run_folder.hpp"
 
 namespace tp {
 namespace {
@@ -10,15 +11,17 @@ namespace {
 // Nothing unless the store has this very run, finished and not deleted.
 Result<std::optional<RunUid>> find_finished(Store& store, const Declaration& declaration,
                                             const Principal& who) {
-  const Result<bool> finished = has_file(store, layout::finished(declaration.id));
-  if (!finished || !*finished) return finished.map([](bool /*no*/) { return std::optional<RunUid>(); });
-  const Result<bool> deleted = has_file(store, layout::deleted(declaration.id));
-  const Result<RunInfo> info = deleted.and_then([&](bool) { return read_run_info(store, declaration.id); });
+  const Result<RunInfo> info = read_run_info(store, declaration.id);
   if (!info && !is_damage(info.error())) return fail(info.error());
-  if (!info || *deleted || !check_owner(declaration.id.name, info->owner, who) ||
+  if (!info || !check_owner(declaration.id.name, info->owner, who) ||
       !describe_difference(info->declaration, declaration).empty())
     return std::nullopt;
-  return info->declaration.id.uid;
+  const RunId& id = info->declaration.id;
+  RunFolder folder(store, id);
+  const Result<bool> finished = has_file(folder, layout::finished(id));
+  const Result<bool> deleted = finished.and_then([&](bool) { return has_file(folder, layout::deleted(id)); });
+  return deleted.map(
+      [&](bool is_deleted) { return *finished && !is_deleted ? std::optional(id.uid) : std::nullopt; });
 }
 
 // Helpers that have failed count, since the pool is there to bear that. With the default setting it may be on

@@ -36,7 +36,7 @@ Result<RunSummary> read_candidate(Store& store, const PoolName& pool, const std:
                                   const std::string& candidate, bool was_away) {
   const Result<RunId> run = name.empty() ? read_note(store, candidate, was_away) : RunId{name, candidate};
   if (!run) return fail(run.error());
-  const Result<bool> deleted = has_file(store, layout::deleted(*run));
+  const Result<bool> deleted = is_run_deleted(store, *run);
   if (!deleted) return fail(deleted.error());
   if (*deleted) return fail(Code::kNotFound, "{} is deleted", to_string(*run));
   const Result<RunEntry> entry = recall_run(store, *run, pool);

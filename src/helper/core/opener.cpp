@@ -254,7 +254,8 @@ Task<Result<>> Opener::enter(ArrangeRun request, Instant deadline) {
   if (entry.closed() && request.declaration) co_return fail(closed_error(request.run));
   if (const Result<> same = check_same(entry.declaration, request.declaration); !same) co_return same;
   if (entry.ledger.number > 0) node_.count("run_brought_back");
-  const bool is_new = request.declaration && request.declaration->id.uid == entry.declaration.id.uid;
+  const bool is_new =
+      request.declaration && comes_from(entry.declaration.id.uid, request.declaration->id.uid);
   if (entry.ledger.parked() && !entry.closed()) keeper_.wake(entry.declaration.id, is_new);
   co_return co_await take_in(node_, members_, entry);
 }

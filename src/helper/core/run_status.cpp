@@ -52,7 +52,7 @@ RunStatus describe_run(const RunEntry& run, const MemberStates& states) {
 // A hint from a backup of etcd can be behind the store.
 Result<RunStatus> describe_parked(Store& store, RunEntry run) {
   const RunId& id = run.declaration.id;
-  const Result<bool> deleted = has_file(store, layout::deleted(id));
+  const Result<bool> deleted = is_run_deleted(store, id);
   if (!deleted) return fail(deleted.error());
   if (*deleted) return fail(Code::kNotFound, "{} is deleted", to_string(id));
   const Result<StoredRun> stored = read_run(store, id);

@@ -1,5 +1,7 @@
 #include "helper/core/writers_desk.hpp"
 
+#include "common/store/run_folder.hpp"
+
 namespace tp {
 namespace {
 
@@ -143,7 +145,8 @@ Task<> WritersDesk::close_as_finished(RunId id, StepIndex end) {
   if (!closing_.insert(id).second) co_return;
   const Buffers nothing;
   const std::string mark = layout::finished(id);
-  const Result<bool> marked = co_await node_.in_store(Lane::kControl, &Store::create, mark, nothing);
+  const Result<bool> marked =
+      co_await node_.in_store(Lane::kControl, in_folder_of(id, &Store::create), mark, nothing);
   const RunRef run = node_.directory.run(id);
   if (marked && run) {
     const FinishNews news{id, run->owner, end};

@@ -60,8 +60,9 @@ Result<std::vector<PackEntry>> wanted_entries(Store& store, const std::string& p
 Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::set<RecordVersion>& wanted,
                                  const std::set<std::string>& prefixes) {
   const std::string folder = layout::step_folder(step.run, step.step);
-  Result<std::vector<StoreEntry>> files = store.list(folder);
-  if (!files) return fail(files.error());
+  RunFolder own(store, step.run);  // A namesake may have blocks with the same digests.
+  Result<std::vector<StoreEntry>> files = own.list(folder);
+  if (!files) return is_removal(files.error()) ? Result<PackedBodies>() : fail(files.error());
   std::erase_if(*files, [&](const StoreEntry& file) {
     const auto starts_it = [&](const std::string& prefix) { return file.name.starts_with(prefix); };
     return !file.is_file_ending(layout::kPackSuffix) || std::ranges::none_of(prefixes, starts_it);
@@ -89,7 +90,7 @@ Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::
     }
   }
   if (found.empty()) return found;
-  return store.sync(folder).map([&] { return std::move(found); });
+  return own.sync(folder).map([&] { return std::move(found); });
 }
 
 Result<Buffer> read_body(Store& store, const PackedBody& body) {

@@ -29,15 +29,6 @@ size_t blocks_in(const Node& node, const StepName& step) {
   return run ? run->declaration.slot_count() : 0;
 }
 
-// True if `rm --all` has deleted this very run. Its step's folder is then empty.
-Result<bool> clear_if_deleted(Store& store, const StepName& step) {
-  const Result<bool> marked = has_file(store, layout::deleted(step.run));
-  if (!marked || !*marked) return marked;
-  return read_run_info(store, step.run).and_then([&](const RunInfo& /*of_this_uid*/) {
-    return remove_all_but(store, step, {}).map([] { return true; });
-  });
-}
-
 // kCorrupt, with nothing written, if a record no longer has the checksums that it was staged with.
 Result<> put_pack(Store& store, const StepName& step, const std::string& name,
                   const std::vector<Record>& records, uint64_t leaves_free) {

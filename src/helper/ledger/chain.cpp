@@ -17,6 +17,22 @@ Result<T> read_file(Store& store, const std::string& key, FileKind kind) {
   });
 }
 
+// For a folder that leaves in the middle of a call. The next one goes by what is aside.
+Error try_again_if_removed(Error error) {
+  if (is_removal(error)) error.code = Code::kUnavailable;
+  return error;
+}
+
+// From the run's folder, or else from aside.
+Result<LedgerSnapshot> find_snapshot(Store& store, const RunId& run, uint64_t number) {
+  const std::string key = layout::ledger(run, number);
+  RunFolder folder(store, run);
+  Result<LedgerSnapshot> home = read_file<LedgerSnapshot>(folder, key, FileKind::kLedgerSnapshot);
+  if (home || (home.error().code != Code::kNotFound && !is_removal(home.error()))) return home;
+  Result<LedgerSnapshot> away = read_file<LedgerSnapshot>(store, aside(run, key), FileKind::kLedgerSnapshot);
+  return away || away.error().code != Code::kNotFound || is_removal(home.error()) ? away : home;
+}
+
 Result<> create_file(Store& store, const RunId& run, const std::string& key, const Buffers& contents) {
   const auto create = [&](const std::string& place) {
     return store.create(place, contents).map([](bool) {});
@@ -50,7 +66,7 @@ Result<Epoch> first_epoch(Store& store, const RunId& run, bool is_closed) {
               to_string(run));
 }
 
-Result<Epoch> head_in_folder(Store& store, const RunId& run) {
+Result<Epoch> head_in_folder(RunFolder& store, const RunId& run) {
   const Result<std::vector<StoreEntry>> entries = store.list(layout::run_folder(run));
   if (!entries) return fail(entries.error());
   const auto has = [&](const std::string& key) {
@@ -74,10 +90,11 @@ Result<Epoch> head_in_folder(Store& store, const RunId& run) {
 
 // Readers and listings go by these. The snapshot may have been written while the folder was away.
 Result<> mark_stored(Store& store, const RunId& run, const Result<RunInfo>& info, const Epoch& epoch) {
+  RunFolder folder(store, run);
   const std::string key = layout::ledger(run, epoch.snapshot);
   Result<LedgerSnapshot> snapshot = epoch.snapshot == 0
                                         ? LedgerSnapshot()
-                                        : read_file<LedgerSnapshot>(store, key, FileKind::kLedgerSnapshot);
+                                        : read_file<LedgerSnapshot>(folder, key, FileKind::kLedgerSnapshot);
   if (!snapshot && snapshot.error().code == Code::kNotFound) {
     snapshot = read_file<LedgerSnapshot>(store, aside(run, key), FileKind::kLedgerSnapshot);
     if (const Result<> back = snapshot ? write_snapshot(store, run, epoch.snapshot, *snapshot) : Result<>();
@@ -86,8 +103,8 @@ Result<> mark_stored(Store& store, const RunId& run, const Result<RunInfo>& info
   }
   if (!snapshot && !is_damage(snapshot.error())) return fail(snapshot.error());
   if (epoch.closed()) {
-    const Result<> closed = has_file(store, layout::closed(run)).and_then([&](bool is_marked) {
-      if (is_marked) return store.sync(layout::run_folder(run));
+    const Result<> closed = has_file(folder, layout::closed(run)).and_then([&](bool is_marked) {
+      if (is_marked) return folder.sync(layout::run_folder(run));
       return mark_closed(store, run, {epoch.snapshot, snapshot ? snapshot->published : 0});
     });
     if (!closed) return closed;
@@ -104,8 +121,9 @@ Result<StoredRun> read_run(Store& store, const RunId& run) {
   const RunId id = stored.info ? stored.info->declaration.id : run;
   if (id.uid == RunUid::kUnknown) return stored;
   if (!stored.is_removed()) {
-    Result<Epoch> head = head_in_folder(store, id);
-    if (!head) return fail(head.error());
+    RunFolder folder(store, id);
+    Result<Epoch> head = head_in_folder(folder, id);
+    if (!head) return fail(try_again_if_removed(head.error()));
     stored.head = std::move(*head);
     if (stored.head.parked()) return stored;  // Its successor is created in the folder, or not at all.
   }
@@ -145,12 +163,14 @@ Result<> record_epoch(Store& store, const RunId& run, const Epoch& epoch) {
   const std::string home = layout::epoch(run, epoch.number);
   const std::string key = is_away ? aside(run, home) : home;
   if (epoch.parked() && !is_away) {
-    if (Result<> marked = mark_stored(store, run, info, epoch); !marked) return marked;
+    if (Result<> marked = mark_stored(store, run, info, epoch); !marked)
+      return marked.map_error(try_again_if_removed);
   }
   if (epoch.id == ConfigId{}) return {};  // The start of a chain has no link.
-  const Result<Epoch> there = read_file<Epoch>(store, key, FileKind::kEpoch);
-  if (there) return store.sync(folder_of(key));
-  if (!is_damage(there.error())) return fail(there.error());
+  RunFolder folder(store, run);
+  const Result<Epoch> there = read_file<Epoch>(folder, key, FileKind::kEpoch);
+  if (there) return folder.sync(folder_of(key)).map_error(try_again_if_removed);
+  if (!is_damage(there.error())) return fail(try_again_if_removed(there.error()));
   const auto put = [&](const std::string& place) {
     return store.put(place, {wrap(FileKind::kEpoch, epoch)});
   };
@@ -162,17 +182,22 @@ Result<Epoch> create_epoch(Store& store, const RunEntry& run, const Epoch& next)
   const Result<bool> is_there = is_in_store(store, id);
   if (!is_there) return fail(is_there.error());
   const std::string key = layout::epoch(id, next.number);
-  if (!run.ledger.parked()) return first_of(store, *is_there ? key : aside(id, key), FileKind::kEpoch, next);
+  RunFolder folder(store, id);
+  if (!run.ledger.parked()) {
+    return first_of(folder, *is_there ? key : aside(id, key), FileKind::kEpoch, next)
+        .map_error(try_again_if_removed);
+  }
   if (!*is_there) return fail(removed_error(id));
   RunEntry resumed = run;
   resumed.ledger = next;
-  const Result<> marked = store.overlap(2, [&](size_t index) {
+  const Result<> marked = store.overlap(3, [&](size_t index) {
+    if (index == 1) return mark_name_used(store, id);
     if (index == 0)
-      return run.ledger.id == ConfigId{} ? fence_off(store, id, run.ledger.snapshot) : Result<>();
+      return run.ledger.id == ConfigId{} ? fence_off(folder, id, run.ledger.snapshot) : Result<>();
     return next.parked() ? Result<>() : mark_open(store, resumed);
   });
   if (!marked) return fail(marked.error());
-  Result<Epoch> first = first_of(store, key, FileKind::kEpoch, next);
+  Result<Epoch> first = first_of(folder, key, FileKind::kEpoch, next);
   if (first && !first->parked() && run.ledger.snapshot > 0)
     std::ignore = clear_mark(store, run);  // Or else a listing does.
   return first;
@@ -189,14 +214,7 @@ Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, LedgerS
 
 Result<MergedLedger> read_snapshot(Store& store, const RunId& run, uint64_t number) {
   if (number == 0) return MergedLedger();
-  const std::string key = layout::ledger(run, number);
-  Result<LedgerSnapshot> snapshot = read_file<LedgerSnapshot>(store, key, FileKind::kLedgerSnapshot);
-  if (!snapshot && snapshot.error().code == Code::kNotFound) {
-    Result<LedgerSnapshot> away =
-        read_file<LedgerSnapshot>(store, aside(run, key), FileKind::kLedgerSnapshot);
-    if (away || away.error().code != Code::kNotFound) snapshot = std::move(away);
-  }
-  return snapshot.map(from_snapshot);
+  return find_snapshot(store, run, number).map(from_snapshot);
 }
 
 Result<MergedLedger> catch_up(Store& store, const RunId& run, MergedLedger ledger) {

@@ -84,7 +84,7 @@ std::string_view subject_of(std::string_view note) {
 Result<RunId> read_note(Store& store, const std::string& note, bool was_away) {
   const Result<Note> about = read(store, note);
   if (!about) return fail(about.error());
-  const Result<bool> deleted = has_file(store, layout::deleted(about->run));
+  const Result<bool> deleted = is_run_deleted(store, about->run);
   if (!deleted) return fail(deleted.error());
   const Result<StoredRun> run = read_run(store, about->run);
   if (!run && run.error().code >= Code::kUnavailable) return fail(run.error());

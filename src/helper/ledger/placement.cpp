@@ -35,7 +35,7 @@ std::vector<Identity> choose_members(const Directory& directory, const RunEntry&
     }
   }
   std::erase_if(candidates, [&](const Identity* helper) { return unfit.contains(helper->incarnation); });
-  const uint64_t seed = checksum(bytes_of(layout::run_folder(run.declaration.id)));
+  const uint64_t seed = checksum(bytes_of(layout::home_folder(run.declaration.id)));
   std::ranges::sort(candidates, {}, [&](const Identity* helper) {
     const bool is_member = std::ranges::count(run.ledger.members, helper->id, &Identity::id) > 0;
     return std::pair(!is_member, checksum(bytes_of(helper->id), seed));

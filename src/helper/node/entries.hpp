@@ -72,7 +72,7 @@ inline std::string alive(Incarnation incarnation) {
 }
 inline std::string mark(uint64_t number) { return fmt::format("marks/{:016x}", number); }
 inline std::string run(const RunId& id) {
-  return fmt::format("{}{}/{:016x}", kRuns, layout::run_folder(id), static_cast<uint64_t>(id.uid));
+  return fmt::format("{}{}/{:016x}", kRuns, layout::home_folder(id), static_cast<uint64_t>(id.uid));
 }
 
 }  // namespace keys

@@ -19,7 +19,7 @@ std::vector<std::string> names_other_than(std::span<const StoreEntry> files,
   return others;
 }
 
-Result<> remove_each(Store& store, const StepName& step, const std::vector<std::string>& names) {
+Result<> remove_each(RunFolder& store, const StepName& step, const std::vector<std::string>& names) {
   for (const std::string& name : names) {
     if (Result<> removed = store.remove(layout::step_file(step.run, step.step, name)); !removed)
       return removed;
@@ -28,7 +28,7 @@ Result<> remove_each(Store& store, const StepName& step, const std::vector<std::
 }
 
 // While a file that the manifest names is missing, the others may have the only copies of its blocks.
-Result<> remove_garbage(Store& store, const StepName& step, const std::optional<Manifest>& manifest) {
+Result<> remove_garbage(RunFolder& store, const StepName& step, const std::optional<Manifest>& manifest) {
   const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(step.run, step.step));
   if (!files) return fail(files.error());
   if (!manifest) return remove_each(store, step, names_other_than(*files, {}));
@@ -48,15 +48,9 @@ Result<bool> is_listed_as_empty(Store& store, const StepName& step) {
   });
 }
 
-}  // namespace
-
-Result<bool> tidy_if_published(Store& store, const StepName& step) {
+Result<bool> tidy_step(RunFolder& store, const StepName& step) {
   const Result<std::optional<Manifest>> manifest = read_unchecked_manifest(store, step.run, step.step);
   if (!manifest && manifest.error().code == Code::kNotFound) return false;
-  // After the manifest, which is a namesake's otherwise. Records are released on this answer.
-  if (step.run.uid != RunUid::kUnknown) {
-    if (Result<bool> is_there = is_in_store(store, step.run); !is_there || !*is_there) return is_there;
-  }
   if (!manifest) {
     const Result<bool> emptied =
         manifest.error().code == Code::kCorrupt ? is_listed_as_empty(store, step) : false;
@@ -67,13 +61,23 @@ Result<bool> tidy_if_published(Store& store, const StepName& step) {
       .map([] { return true; });
 }
 
-Result<> tidy_if_deleted(Store& store, const StepName& step) {
-  return has_file(store, layout::deleted(step.run)).and_then([&](bool deleted) {
-    return deleted ? remove_all_but(store, step, {}) : Result<>();
-  });
+}  // namespace
+
+Result<bool> tidy_if_published(Store& store, const StepName& step) {
+  RunFolder folder(store, step.run);
+  const Result<bool> published = tidy_step(folder, step);
+  return !published && is_removal(published.error()) ? false : published;
 }
 
-Result<> remove_all_but(Store& store, const StepName& step, const std::vector<std::string>& kept) {
+Result<bool> clear_if_deleted(Store& store, const StepName& step) {
+  RunFolder folder(store, step.run);
+  const Result<bool> deleted = has_file(folder, layout::deleted(step.run)).and_then([&](bool is_marked) {
+    return (is_marked ? remove_all_but(folder, step, {}) : Result<>()).map([&] { return is_marked; });
+  });
+  return !deleted && is_removal(deleted.error()) ? false : deleted;
+}
+
+Result<> remove_all_but(RunFolder& store, const StepName& step, const std::vector<std::string>& kept) {
   return store.list(layout::step_folder(step.run, step.step))
       .and_then([&](const std::vector<StoreEntry>& files) {
         return remove_each(store, step, names_other_than(files, kept));

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/protocol/names.hpp"
-#include "common/store/store.hpp"
+#include "common/store/run_folder.hpp"
 
 namespace tp {
 
@@ -10,11 +10,14 @@ namespace tp {
 // are gone, unless the step is damaged.
 Result<bool> tidy_if_published(Store& store, const StepName& step);
 
-// For a writer of a step that will never be published. It empties the step's folder if the whole run is
-// deleted.
-Result<> tidy_if_deleted(Store& store, const StepName& step);
+// For a writer of a step that will never be published. True if the whole run is deleted. The step's folder
+// is then empty.
+Result<bool> clear_if_deleted(Store& store, const StepName& step);
+inline Result<> tidy_if_deleted(Store& store, const StepName& step) {
+  return clear_if_deleted(store, step).map([](bool /*deleted*/) {});
+}
 
 // `kept` must be the files of the step's durable manifest.
-Result<> remove_all_but(Store& store, const StepName& step, const std::vector<std::string>& kept);
+Result<> remove_all_but(RunFolder& store, const StepName& step, const std::vector<std::string>& kept);
 
 }  // namespace tp

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/store/run_folder.hpp"
 #include "helper/publish/shares.hpp"
 
 namespace tp {
@@ -141,7 +142,8 @@ Task<Result<>> Analyst::analyse(const Declaration& declaration, Manifest& manife
   manifest.files.push_back(
       fmt::format("{:016x}-{}.attachments", static_cast<uint64_t>(node_.self.incarnation), ++last_file_));
   const std::string key = layout::step_file(declaration.id, manifest.step, manifest.files.back());
-  co_return co_await node_.in_store(Lane::kPublish, &Store::put, key, attachments);
+  co_return co_await node_.in_store(Lane::kPublish, in_folder_of(declaration.id, &Store::put), key,
+                                    attachments);
 }
 
 Task<Result<FieldAnalysis>> Analyst::analyse_field(const Declaration& declaration, const Manifest& manifest,

@@ -151,7 +151,8 @@ Task<Result<>> Collector::scan() {
 
 Task<Result<>> Collector::read_packs() {
   const std::string folder = layout::step_folder(step_.run, step_.step);
-  const Result<std::vector<StoreEntry>> files = co_await node_.in_store(Lane::kPublish, &Store::list, folder);
+  const Result<std::vector<StoreEntry>> files =
+      co_await node_.in_store(Lane::kPublish, in_folder_of(step_.run, &Store::list), folder);
   if (!files) co_return fail(files.error());
   std::vector<std::string> unread;
   for (const StoreEntry& file : *files) {

@@ -15,14 +15,8 @@ constexpr Duration kLongestWrite = 2s;  // That a drain waits for.
 // Agreeing takes six requests, and a create one. With more, a manifest's time would only be further off.
 constexpr StepIndex kMostAgreedAhead = 7;
 
-Result<> check_in_store(Store& store, const RunId& run) {
-  return is_in_store(store, run).and_then([&](bool is_there) {
-    return is_there ? Result<>() : fail(removed_error(run));
-  });
-}
-
 // A pack may be listed before its writer has synced the folder. Tells whether the store agrees first.
-Result<bool> sync_step(Store& store, const StepName& step, bool has_files) {
+Result<bool> sync_step(RunFolder& store, const StepName& step, bool has_files) {
   const Result<> synced = has_files ? store.sync(layout::step_folder(step.run, step.step)) : Result<>();
   return synced.map([&] { return store.agrees_first(); });
 }
@@ -40,33 +34,23 @@ EncodedManifest encode_draft(Store& /*store*/, const std::shared_ptr<Manifest>& 
   return {std::move(bytes), std::move(manifest.files)};
 }
 
-Result<EncodedManifest> agree_on_manifest(Store& store, const StepName& step, const EncodedManifest& mine) {
+Result<EncodedManifest> agree_on_manifest(RunFolder& store, const StepName& step,
+                                          const EncodedManifest& mine) {
   const std::string key = layout::manifest(step.run, step.step);
   const Result<std::optional<Buffer>> agreed = store.agree(key, *mine.bytes);
-  if (const Result<> there = check_in_store(store, step.run); !there) {
-    // A namesake must not find these bytes.
-    if (there.error().code == Code::kClosed) std::ignore = store.end_agreement(key);
-    return fail(there.error());
-  }
   if (!agreed) return fail(agreed.error());
   return *agreed && (*agreed)->text() == mine.bytes->text() ? mine : EncodedManifest{*agreed};
 }
 
 // True if this call created it.
-Result<bool> create_manifest(Store& store, const StepName& step, const std::optional<Buffer>& bytes) {
-  if (!bytes) return false;
-  const std::string key = layout::manifest(step.run, step.step);
-  Result<bool> created = store.create_under(layout::declaration(step.run), key, {*bytes});
-  // A run that has only lost its declaration goes on.
-  if (!created && created.error().code == Code::kNotFound && is_in_store(store, step.run).value_or(false))
-    return store.create(key, {*bytes});
-  return created;
+Result<bool> create_manifest(RunFolder& store, const StepName& step, const std::optional<Buffer>& bytes) {
+  return bytes ? store.create_agreed(layout::manifest(step.run, step.step), {*bytes}) : false;
 }
 
-Result<> tidy_after_create(Store& store, const StepName& step, const EncodedManifest& encoded, bool created) {
+Result<> tidy_after_create(RunFolder& store, const StepName& step, const EncodedManifest& encoded,
+                           bool created) {
   const std::string key = layout::manifest(step.run, step.step);
-  const Result<> kept =
-      encoded.bytes ? withdraw_from_namesake(store, step.run, key, *encoded.bytes) : Result<>();
+  const Result<> kept = encoded.bytes ? withdraw_if_removed(store, key, *encoded.bytes) : Result<>();
   std::ignore = store.end_agreement(key);  // What is left of it does no harm.
   if (!kept) return kept;
   if (created && encoded.files) return remove_all_but(store, step, *encoded.files);
@@ -83,7 +67,7 @@ Result<> sweep_step(Store& store, const StepName& step) {
 
 // A namesake's manifest must not pass for this run's.
 Result<bool> find_published(Store& store, const StepName& step) {
-  return check_in_store(store, step.run).and_then([&] { return tidy_if_published(store, step); });
+  return RunFolder(store, step.run).check().and_then([&] { return tidy_if_published(store, step); });
 }
 
 struct ManifestWriter::Job {
@@ -121,8 +105,8 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
   using Gate = Procession::Gate;
   const StepName& step = job.step;
   Procession& procession = *job.procession;
-  const Result<bool> agrees_first =
-      co_await node_.in_store(Lane::kPublish, sync_step, step, !job.manifest->files.empty());
+  const Result<bool> agrees_first = co_await node_.in_store(Lane::kPublish, in_folder_of(step.run, sync_step),
+                                                            step, !job.manifest->files.empty());
   if (!agrees_first) co_return fail(agrees_first.error());
   job.times.mark(StageTimes::kManifest);
 
@@ -135,7 +119,7 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
   scope_.spawn(sweep_later(step));  // Even a write that fails may have taken effect.
   const EncodedManifest mine = co_await node_.in_store(Lane::kPublish, encode_draft, job.manifest);
   const Result<EncodedManifest> encoded =
-      co_await node_.in_store(Lane::kPublish, agree_on_manifest, step, mine);
+      co_await node_.in_store(Lane::kPublish, in_folder_of(step.run, agree_on_manifest), step, mine);
   if (!encoded) co_return fail(encoded.error());
   job.times.mark(StageTimes::kManifest);
 
@@ -147,11 +131,13 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
   job.times.mark(StageTimes::kQueue);
   last_write_ = node_.loop.now();
   // Not behind the work for later steps, which all wait for this.
-  const Result<bool> created = co_await node_.in_store(Lane::kControl, create_manifest, step, encoded->bytes);
+  const Result<bool> created =
+      co_await node_.in_store(Lane::kControl, in_folder_of(step.run, create_manifest), step, encoded->bytes);
   if (!created) co_return fail(created.error());
   job.times.mark(StageTimes::kManifest);
   if (*created) procession.pass(Gate::kVisible, step.step);
-  const Result<> tidy = co_await node_.in_store(Lane::kPublish, tidy_after_create, step, *encoded, *created);
+  const Result<> tidy = co_await node_.in_store(Lane::kPublish, in_folder_of(step.run, tidy_after_create),
+                                                step, *encoded, *created);
   if (!tidy) co_return fail(tidy.error());
   co_return *created ? Outcome::kCreated : Outcome::kWasThere;
 }

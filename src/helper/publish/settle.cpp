@@ -1,6 +1,7 @@
 #include "helper/publish/settle.hpp"
 
 #include "common/store/results.hpp"
+#include "common/store/run_folder.hpp"
 #include "helper/hold/held_steps.hpp"
 #include "helper/publish/collector.hpp"
 
@@ -24,7 +25,8 @@ Task<Result<bool>> flush_steps(Node& node, Flusher& flusher, RunRef run, const M
     }
     // A pack may be listed before its writer has synced the folder.
     const std::string folder = layout::step_folder(run->declaration.id, step);
-    const Result<> synced = co_await node.in_store(Lane::kControl, &Store::sync, folder);
+    const Result<> synced =
+        co_await node.in_store(Lane::kControl, in_folder_of(run->declaration.id, &Store::sync), folder);
     if (!synced) co_return fail(synced.error());
     if (step == ledger.published) is_whole = collection->missing.empty();
     votes = votes.subspan(count);
@@ -37,16 +39,16 @@ Task<Result<bool>> flush_steps(Node& node, Flusher& flusher, RunRef run, const M
 Task<Result<bool>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, const MergedLedger& ledger) {
   const Result<bool> is_whole = co_await flush_steps(node, flusher, run, ledger);
   if (is_whole || !run->closed()) co_return is_whole;
-  const Result<bool> doomed =
-      co_await node.in_store(Lane::kControl, has_file, layout::deleting(run->declaration.id));
+  const Result<bool> doomed = co_await node.in_store(
+      Lane::kControl, in_folder_of(run->declaration.id, has_file), layout::deleting(run->declaration.id));
   co_return doomed.value_or(false) ? false : is_whole;
 }
 
 Task<> flush_unended(Node& node, RunRef run) {
   if (run->declaration.writers == 0) co_return;
   const HeldSteps question{run->declaration.id};
-  const Result<bool> finished =
-      co_await node.in_store(Lane::kControl, has_file, layout::finished(question.run));
+  const Result<bool> finished = co_await node.in_store(Lane::kControl, in_folder_of(question.run, has_file),
+                                                       layout::finished(question.run));
   if (finished.value_or(false)) co_return;
   Flusher flusher(node, 0);
   std::vector<Identity> asked;

@@ -26,7 +26,7 @@ Result<RunInfo> declare_windows(Store& store, const Run& source, uint32_t length
     mine.declaration.id.run = run;
     Result<RunInfo> declared = declare_run(store, mine);
     if (!declared) return declared;
-    if (declared->declaration.id.uid == mine.declaration.id.uid)
+    if (comes_from(declared->declaration.id.uid, mine.declaration.id.uid))
       return enlist_if_asked(store, *declared).map([&] { return *declared; });
   }
   return fail(Code::kConflict, "{} is another run", to_string(mine.declaration.id));
@@ -88,8 +88,10 @@ Result<> Series::begin_first(StepIndex thinned) {
   const Result<StepIndex> end = thinned_without_receipts(source_.store(), source_.id());
   if (!end) return fail(end.error());
   if (*end <= std::max(thinned, progress_.next * length_)) return declare();
-  const Result<std::optional<RunInfo>> there = find_run(store_, id_of_windows(source_.id(), length_));
-  if (!there || *there) return there ? declare() : fail(there.error());
+  const RunId own = id_of_windows(source_.id(), length_);
+  const Result<std::optional<RunInfo>> there = find_run(store_, own.by_name());
+  if (!there) return fail(there.error());
+  if (*there && comes_from((*there)->declaration.id.uid, own.uid)) return declare();
   const uint64_t last = (*end - 1) / length_;
   return write_receipt(source_.store(), source_.id(), length_, last, {}).map([&] {
     progress_.next = last + 1;

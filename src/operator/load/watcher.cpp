@@ -2,6 +2,7 @@
 
 #include "common/format/envelope.hpp"
 #include "common/format/layout.hpp"
+#include "common/store/declarations.hpp"
 
 namespace tp::load {
 namespace {
@@ -10,6 +11,11 @@ constexpr Duration kFastPoll = 20ms;
 constexpr Duration kSlowPoll = 1s;
 // One round trip to a remote store must not delay the polls of many other simulations.
 constexpr size_t kMaxThreads = 64;
+
+RunUid uid_once_declared(Store& store, const RunId& name) {
+  const bool has_folder = !store.list(layout::home_folder(name)).value_or(std::vector<StoreEntry>()).empty();
+  return has_folder ? identify_run(store, name).value_or(name).uid : RunUid::kUnknown;
+}
 
 }  // namespace
 
@@ -62,7 +68,10 @@ bool Watcher::poll(Watched& watched) {
   if (!worth_a_look(watched.next)) return false;
 
   // The later step is read first: if it is there, and the earlier one is then not, the order was broken.
-  const RunId run = workload_.run_of(watched.simulation);
+  RunId run = workload_.run_of(watched.simulation);
+  run.uid = watched.uid;
+  if (watched.next == 0 && run.uid == RunUid::kUnknown)
+    run.uid = watched.uid = uid_once_declared(store_, run);
   std::optional<uint64_t> following;
   if (!watched.following_seen && worth_a_look(watched.next + 1)) {
     if (const Result<uint64_t> found = manifest_fingerprint(store_, run, watched.next + 1))

@@ -33,6 +33,7 @@ class Watcher {
     StepIndex next = 0;           // The oldest step not yet seen.
     bool following_seen = false;  // The one after it was seen first.
     Instant next_slow_poll;
+    RunUid uid = RunUid::kUnknown;  // Until the run is declared.
   };
 
   void watch(const std::stop_token& stop, size_t first, size_t stride);

@@ -78,7 +78,10 @@ std::vector<RankId> Workload::ranks_in(const Part& part) const {
   return owned;
 }
 
-RunId Workload::run_of(uint32_t simulation) const { return {fmt::format("{}-{}", prefix, simulation), run}; }
+RunId Workload::run_of(uint32_t simulation) const {
+  return {fmt::format("{}-{}", prefix, simulation), run,
+          simulation < uids.size() ? uids[simulation] : RunUid::kUnknown};
+}
 
 FieldSpec Workload::field_over(const Extent& grid) const {
   FieldSpec field{.name = "u",

@@ -66,6 +66,8 @@ struct Workload {
   double change_refused = 0;
   double resend = 0;
 
+  std::vector<RunUid> uids;  // Of the simulations' runs, once they have been looked up in the store.
+
   [[nodiscard]] bool has_whole_steps() const { return load != LoadKind::kBlocks; }
   [[nodiscard]] bool is_sent_raw() const { return encode == Encode::kHelper && !has_whole_steps(); }
   // For messages: what a rank's number names, and what is acknowledged.

@@ -162,6 +162,12 @@ Result<Findings> verify(const load::LoadRecord& record, Store& store, const Veri
   const auto field = load::open_field(workload);
   if (!field) return fail(field.error());
 
+  for (uint32_t simulation = 0; simulation < workload.simulations; ++simulation) {
+    const Result<RunId> run = identify_run(store, workload.run_of(simulation));
+    if (!run) return fail(run.error());
+    workload.uids.push_back(run->uid);
+  }
+
   Findings findings;
   if (options.part.index == 0) {
     check_history(record, options.expectations, findings);

@@ -24,6 +24,17 @@ tl::unexpected<Error> deleted_step(const RunId& run, int64_t number) {
   return fail(Code::kNotFound, "step {} of {} has been deleted", number, to_string(run));
 }
 
+// It keeps the store alive.
+std::shared_ptr<RunFolder> folder_in(std::shared_ptr<Store> store, const RunId& run) {
+  struct Both {
+    Both(std::shared_ptr<Store> whole, const RunId& id) : store(std::move(whole)), folder(*store, id) {}
+    std::shared_ptr<Store> store;
+    RunFolder folder;
+  };
+  const auto both = std::make_shared<Both>(std::move(store), run);
+  return {both, &both->folder};
+}
+
 }  // namespace
 
 const char* name_of(RunState state) {
@@ -43,7 +54,7 @@ Result<std::vector<int64_t>> step_numbers(const Run& run, std::span<const StepSt
 }
 
 Run::Run(std::shared_ptr<Store> store, RunInfo info)
-    : store_(std::move(store)),
+    : store_(folder_in(std::move(store), info.declaration.id)),
       info_(std::make_shared<const RunInfo>(std::move(info))),
       numbering_(std::make_shared<Numbering>(*store_, declaration())),
       attributes_(std::make_shared<AttributeHistory>(*store_, id())) {}
@@ -124,7 +135,10 @@ Result<Run::SharedManifest> Run::manifest(StepIndex index) const {
   const Result<int64_t> known = numbering_->number_of(index);
   if (!known) return fail(known.error());
   const int64_t number = *known;
-  Result<std::optional<Manifest>> stored = read_manifest(*store_, declaration(), index);
+  Result<std::optional<Manifest>> stored = read_manifest(store_->whole_store(), declaration(), index);
+  if (!stored || !*stored) {
+    if (const Result<> there = store_->check(); !there) return fail(there.error());
+  }
   if (!stored) {
     if (stored.error().code != Code::kNotFound) return fail(stored.error());
     const Result<std::vector<StepState>> listed = list_steps(*store_, info());

@@ -4,6 +4,7 @@
 
 #include <chrono>
 
+#include "common/store/run_folder.hpp"
 #include "results/reader/numbering.hpp"
 #include "results/reader/published.hpp"
 #include "results/reader/step.hpp"
@@ -28,7 +29,8 @@ class Run {
   [[nodiscard]] const RunInfo& info() const { return *info_; }
   [[nodiscard]] const Declaration& declaration() const { return info_->declaration; }
   [[nodiscard]] const RunId& id() const { return declaration().id; }
-  [[nodiscard]] Store& store() const { return *store_; }
+  // Once the run has left the store, calls on its files fail with removed_error().
+  [[nodiscard]] RunFolder& store() const { return *store_; }
   [[nodiscard]] Numbering& numbering() const { return *numbering_; }
 
   // The published steps that were not deleted, ascending. kCorrupt if the manifest of one is lost.
@@ -71,7 +73,7 @@ class Run {
   [[nodiscard]] Result<std::optional<int64_t>> first_published(int64_t from, bool ended,
                                                                bool look_ahead) const;
 
-  std::shared_ptr<Store> store_;
+  std::shared_ptr<RunFolder> store_;
   std::shared_ptr<const RunInfo> info_;
   std::shared_ptr<Numbering> numbering_;
   std::shared_ptr<AttributeHistory> attributes_;
