@@ -37,5 +37,16 @@ def test_it_opens_and_goes_on(tmp_path):
     assert store["sea"].steps() == [4, 5, 6]
 
 
+def test_its_windows_are_not_published_again_once_they_are_archived(tmp_path):
+    with tarfile.open(Path(__file__).with_name("windows.tar.xz")) as archive:
+        archive.extractall(tmp_path)
+    store = tmp_path / "store"
+    (store / "sea.over3").rename(tmp_path / "archive")
+    run_tidepool("upkeep", store, "sea")
+    next(store.glob(".upkeep/runs/*")).unlink()
+    run_tidepool("upkeep", store, "sea")
+    assert list(tidepool.results(store)) == ["sea"]
+
+
 if __name__ == "__main__":
     write(sys.argv[1])

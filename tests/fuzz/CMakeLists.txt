@@ -4,7 +4,7 @@ option(TIDEPOOL_FUZZ "Link the fuzzers. Needs Clang, and fuzzer-no-link in TIDEP
 
 add_library(fuzz_support INTERFACE)
 target_include_directories(fuzz_support INTERFACE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(fuzz_support INTERFACE tp_format tp_codec tp_net tp_stage tp_migrate tp_publish)
+target_link_libraries(fuzz_support INTERFACE tp_format tp_codec tp_net tp_stage tp_migrate tp_publish tp_reader)
 
 add_executable(fuzz_seeds seeds.cpp)
 target_link_libraries(fuzz_seeds PRIVATE fuzz_support)

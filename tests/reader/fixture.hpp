@@ -38,6 +38,7 @@ class WatchedStore : public Store {
       std::erase_if(entries, [&](const StoreEntry& entry) {
         return !entry.is_folder && unlisted.contains(entry.name);
       });
+      entries_listed += entries.size();
       return entries;
     });
   }
@@ -45,6 +46,7 @@ class WatchedStore : public Store {
 
   std::atomic<uint64_t> bytes_read = 0;
   std::atomic<uint64_t> requests = 0;  // Reads and listings.
+  std::atomic<uint64_t> entries_listed = 0;
   int64_t changes_left = INT64_MAX;
   bool full = false;
   bool has_room_for_folders = true;

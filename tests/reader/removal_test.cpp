@@ -2,6 +2,7 @@
 
 #include "common/store/claims.hpp"
 #include "fixture.hpp"
+#include "results/reader/series.hpp"
 
 namespace tp::testing {
 namespace {
@@ -34,6 +35,29 @@ TEST_F(Removal, NeedsNoFolderAndKeepsOneMark) {
     names.push_back(entry.path().filename());
   EXPECT_THAT(names, ::testing::UnorderedElementsAre("declaration", "intact", "manifests", "steps",
                                                      "deleted-000000000000-000000000002"));
+}
+
+TEST_F(Removal, OfStepsWithGapsListsTheMarksOnce) {
+  small_run("0", 0, 40);
+  const tp::Run run = reader.run("sim").value();
+  std::vector<StepRange> steps;
+  for (StepIndex step = 0; step < 40; step += 2) steps.push_back({step, step + 1});
+  store->entries_listed = 0;
+  EXPECT_EQ(remove_published(run, steps, false)->steps, 20);
+  EXPECT_LT(store->entries_listed, 40);
+  EXPECT_EQ(run.steps()->size(), 20);
+}
+
+TEST_F(Removal, MakesAnExportBeginAgain) {
+  small_run("0", 0, 3);
+  std::vector<int64_t> taken;
+  EXPECT_TRUE(with_series(reader, {"sim"}, [&](const Series& series) {
+    const TimelinePart& part = series.parts.front();
+    taken = part.steps;
+    EXPECT_TRUE(remove_steps(part.run, 1));
+    return part.run.listed_step(taken.front()).map([](const Step& /*step*/) {});
+  }));
+  EXPECT_THAT(taken, ElementsAre(10, 20));
 }
 
 TEST_F(Removal, WhatIsStoredSoFarGoesAndLaterStepsAreRead) {

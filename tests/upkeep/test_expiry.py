@@ -1,5 +1,6 @@
 """The pool deletes what a run's rule or its owner's asks, and nothing else."""
 
+import contextlib
 import datetime
 import time
 
@@ -10,7 +11,7 @@ import tidepool
 from support.bucket import serve_bucket
 from support.processes import wait_until
 from support.windows import steps_with_files, wait_for_steps
-from support.writing import paused, published
+from support.writing import noise, paused, published
 from tidepool import Field
 
 CELLS = np.arange(4, dtype="int32")
@@ -103,6 +104,42 @@ def test_blocks_that_can_be_salvaged_keep_their_run(shared_pool, tmp_path):
     shared_pool.run("upkeep", "died")
     shared_pool.run("salvage", "died", tmp_path / "saved")
     assert list(np.load(tmp_path / "saved/step-1/u/block-0.npy")) == list(CELLS)
+
+
+def test_so_do_the_parts_of_a_step_that_was_never_ended(shared_pool, tmp_path):
+    with contextlib.suppress(tidepool.InvalidBlock), tidepool.connect(shared_pool.file) as client:
+        sim = client.open("unended", "0", writer=0, writers=1)
+        with sim.step(0) as step:
+            step.put("u", CELLS)
+        step = sim.step(1)
+        for field in "ab":
+            step.put(field, noise(2 << 20))  # It fills a part.
+        sim.flush()
+        step.abandon()
+    shared_pool.run("close", "unended")
+    shared_pool.run("expire", "unended", "--after", "0.001s")
+    shared_pool.run("upkeep", "unended")
+    assert tidepool.results(shared_pool.store)["unended"].steps() == []
+    assert "1 array of attempts" in shared_pool.run("salvage", "unended", tmp_path / "saved").stdout
+
+
+def test_a_series_leaves_out_a_step_that_goes_while_it_is_read(shared_pool, monkeypatch):
+    run = write(shared_pool, "raced", range(4))
+    list_steps, cuts = type(run).steps, []
+
+    def list_and_delete(run):
+        steps = list_steps(run)
+        if cuts:
+            shared_pool.run("rm", "raced", "--before", cuts.pop())
+        return steps
+
+    monkeypatch.setattr(type(run), "steps", list_and_delete)
+    cuts.append(1)
+    assert list(run.series("u", 0).values) == [1, 2, 3]
+    cuts.append(2)
+    assert list(run.statistics("u")["min"]) == [2, 3]
+    with pytest.raises(KeyError, match="deleted"):
+        run.series("u", 0, steps=[1, 2])
 
 
 def test_a_user_s_rule_holds_for_old_and_new_runs_and_outlives_the_pool(pool):

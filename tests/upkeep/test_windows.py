@@ -202,6 +202,89 @@ def test_closing_the_windows_ends_them_and_keeps_later_snapshots(shared_pool):
     assert closed_windows(shared_pool.store, "ended.over4").steps() == [0]
 
 
+@pytest.mark.parametrize("how", ["away", "closed"])
+def test_no_step_expires_while_its_windows_are_away_or_closed(pool, tmp_path, how):
+    snapshots = write(pool, "sea", range(5), put_number, finish=False, keep_last=1)
+    wait_for_steps(snapshots, [4])
+    if how == "away":
+        (pool.store / "sea.over4").rename(tmp_path / "away")
+    else:
+        pool.run("close", "sea.over4")
+    write(pool, "sea", range(5, 9), put_number, keep_last=1)
+    wait_until(lambda: "expiry of sea/0 must wait" in pool.run("status").stdout)
+    assert "sea.over4" in pool.refusal("upkeep", "sea") and snapshots.steps() == [4, 5, 6, 7, 8]
+    if how == "away":
+        (tmp_path / "away").rename(pool.store / "sea.over4")
+        wait_for_steps(snapshots, [8])
+        assert closed_windows(pool.store, "sea.over4")[4]["u_mean"][0] == 5.5
+
+
+def test_archived_windows_are_not_published_again(shared_pool, tmp_path):
+    def put(step, n):
+        put_number(step, n, drop_snapshots=n % 4 > 0)
+
+    run = write(shared_pool, "shelved", range(8), put)
+    wait_for_steps(run, [0, 4])
+    closed_windows(shared_pool.store, "shelved.over4")
+    shared_pool.run("upkeep", "shelved")
+    (shared_pool.store / "shelved.over4").rename(tmp_path / "archive")
+    shared_pool.run("expire", "shelved", "--keep-last", 1)
+    wait_for_steps(run, [4])
+    assert not (shared_pool.store / "shelved.over4").exists()
+
+
+def test_a_damaged_manifest_may_ask_for_any_window(shared_pool):
+    run = write(shared_pool, "unread", range(4), lambda step, n: step.put("u", [n]))
+    wait_until(run.closed)
+    (shared_pool.store / f"unread/0/manifests/{1:012}").write_text("damaged")
+    shared_pool.run("expire", "unread", "--keep-last", 1)
+    assert "manifests" in shared_pool.refusal("upkeep", "unread") and run.steps() == [0, 1, 2, 3]
+    shared_pool.run("rm", "unread", "--before", 2)
+    wait_for_steps(run, [3])
+
+
+def test_a_static_field_does_not_pass_for_a_result(shared_pool):
+    def put(step, n):
+        if n == 0:
+            step.put("u_mean", np.ones(3), static=True)
+        step.put("u", np.ones(3 + n // 2), mean_over=4, drop_snapshots=True)
+
+    snapshots = write(shared_pool, "posing", range(4), put)
+    assert "u_mean" not in closed_windows(shared_pool.store, "posing.over4")[0]
+    shared_pool.run("upkeep", "posing")
+    assert snapshots.steps() == [0, 1, 2, 3]
+
+
+def test_a_window_has_just_the_cells_of_its_steps(shared_pool):
+    def put(step, n):
+        step.put("cross", np.ones([(1, 4096), (1 << 14, 1)][n], bool), (0, 0), (1 << 24, 4096), holes=True,
+                 max_over=2)
+        step.put("mesh", np.full(4, float(n)), (2 * n,), (32,), level=1, mean_over=2)
+
+    write(shared_pool, "sparse", range(2), put)
+    window = closed_windows(shared_pool.store, "sparse.over2")[0]
+    figures = window["cross_max"].analysis
+    assert (figures["count"], figures["min"]) == ((1 << 14) + 4095, 1)
+    assert [tuple(map(tuple, box)) for box in window["mesh_mean"].level(1).boxes()] == [((0,), (6,))]
+    assert_array_equal(window["mesh_mean"].level(1)[:7], [0, 0, 0.5, 0.5, 1, 1, np.nan])
+
+
+def test_a_negative_scale_keeps_the_extremes_apart(shared_pool):
+    write(shared_pool, "packed", range(4), lambda step, n: step.put(
+        "t", np.full(3, n, "int16"), min_over=4, max_over=4, attributes={"scale_factor": -0.5}))
+    closed_windows(shared_pool.store, "packed.over4")
+    window = xarray.open_dataset(shared_pool.store / "packed.over4", engine="tidepool")
+    assert (window["t_min"][0, 0], window["t_max"][0, 0]) == (-1.5, 0)
+
+
+@pytest.mark.parametrize("name, sent, options", [
+    ("tiny", noise((4, 100), "float64") * 1e-42, {"as_float32": True, "lossless": True}),
+    ("huge", np.array([[1.8e154], [-1.8e154], [0], [0]]), {})])
+def test_extreme_values_keep_their_bounds(shared_pool, name, sent, options):
+    write(shared_pool, name, range(4), lambda step, n: step.put("u", sent[n], **options, **all_over(4)))
+    check_window(closed_windows(shared_pool.store, f"{name}.over4")[0], "u", sent)
+
+
 def test_the_windows_of_a_removed_namesake_do_not_pass_for_a_new_run_s(pool):
     write(pool, "again", range(4), put_number)
     closed_windows(pool.store, "again.over4")

@@ -1,88 +1,26 @@
-// A visit meets a crash, a rival or an `rm` at each of its calls to the store in turn.
-#include "helper/upkeep/visit.hpp"
-
+// A visit meets a crash, a rival or a user's command at each of its calls to the store in turn.
 #include <gmock/gmock.h>
 
-#include "common/store/keys.hpp"
-#include "helper/upkeep/share.hpp"
-#include "reader/run_writer.hpp"
-#include "results/reader/removal.hpp"
+#include "common/store/continuation.hpp"
+#include "common/store/step_digests.hpp"
+#include "results/reader/decisions.hpp"
+#include "results/reader/removal_order.hpp"
+#include "upkeep/interrupted_store.hpp"
 
 namespace tp::upkeep {
 namespace {
 
-class InterruptedStore final : public Store {
- public:
-  Result<> put(const std::string& key, const Buffers& contents) override {
-    return enter().map([&] { files[key] = join(contents); });
-  }
-  Result<bool> create(const std::string& key, const Buffers& contents) override {
-    return enter().map([&] { return files.emplace(key, join(contents)).second; });
-  }
-  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
-    return enter().and_then([&]() -> Result<Buffer> {
-      if (!files.contains(key)) return fail(Code::kNotFound, "no {}", key);
-      return Buffer(std::string(files.at(key).text().substr(offset, size)));
-    });
-  }
-  Result<std::vector<StoreEntry>> list(const std::string& folder) override {
-    return enter().map([&] {
-      std::vector<StoreEntry> entries;
-      for (const auto& [key, bytes] : files) {
-        if (!key.starts_with(folder + '/')) continue;
-        const auto names = split(std::string_view(key).substr(folder.size() + 1), '/');
-        entries.push_back({std::string(names.front()), bytes.size(), names.size() > 1});
-      }
-      tidy_listing(entries);
-      return entries;
-    });
-  }
-  Result<> remove(const std::string& key) override {
-    return enter().map([&] { files.erase(key); });
-  }
-  Result<> sync(const std::string& /*folder*/) override { return enter(); }
-
-  std::map<std::string, Buffer> files;
-  int64_t calls_before = -1;
-  std::function<void(InterruptedStore&)> interruption;
-  bool is_down = false;
-
- private:
-  Result<> enter() {
-    if (calls_before-- == 0) interruption(*this);
-    return is_down ? fail(Code::kUnavailable, "crashed") : Result<>();
-  }
-};
-
 const RunId kJet{"jet", "0", RunUid{7}};
 
-// Gives the visits' problems.
-std::string catch_up(Store& store) {
-  VisitReport report{.has_moved = true};
-  std::string problems;
-  while (report.has_moved && !report.is_over) {
-    Visit visit(store, note_name(kJet), kJet);
-    visit.begin();
-    while (const WindowPlan* plan = visit.next_window())
-      visit.publish(plan->shares.empty() ? WindowResult() : compute_share(store, share_of(*plan, 0)), {});
-    report = visit.end({});
-    problems += report.problem;
-  }
-  return problems;
-}
-
-tp::Run run_in(Store& store, const RunId& id) { return borrow_run(store, read_run_info(store, id).value()); }
+std::string catch_up(Store& store) { return visit_while_it_moves(store, kJet, {}); }
 
 std::vector<float> means_in(Store& store) {
   const tp::Run windows = run_in(store, {"jet.over2", "0"});
   EXPECT_EQ(windows.closed(), true);
   std::vector<float> means;
   const std::vector<int64_t> numbers = windows.steps().value();
-  for (const int64_t number : numbers) {
-    const Step step = windows.step(number).value();
-    const auto cell = std::as_writable_bytes(std::span(&means.emplace_back(), 1));
-    EXPECT_TRUE(step.read(*step.field("u_mean").value(), Box{{}, {1, 1, 1}}, cell));
-  }
+  means.reserve(numbers.size());
+  for (const int64_t number : numbers) means.push_back(first_cell(windows.step(number).value(), "u_mean"));
   return means;
 }
 
@@ -121,6 +59,152 @@ TEST(Visit, BearsARivalThatOvertakesItAnywhere) {
 TEST(Visit, CountsAStepThatIsBeingDeletedWhollyOrNotAtAll) {
   const auto rm = [](InterruptedStore& store) { EXPECT_TRUE(remove_steps(run_in(store, kJet), 3)); };
   EXPECT_EQ(means_after(rm), (std::set<std::vector<float>>{{112, 224}, {21, 112, 224}, kMeans}));
+}
+
+InterruptedStore with_three_steps(const OverTime& wish, const Expiry& rule) {
+  InterruptedStore store;
+  testing::RunWriter writer(
+      store, {.id = kJet, .fields = {{.name = "u", .shape = {2, 3, 4}, .over_time = wish}}, .expiry = rule});
+  for (StepIndex step = 0; step < 3; ++step) writer.publish(step, 1);
+  writer.close();
+  return store;
+}
+
+using Sight = std::pair<std::vector<int64_t>, bool>;
+Sight sight_of(const tp::Run& run) { return {run.steps().value(), run.deleted().value()}; }
+
+// What the run shows once `command` has returned must stay. Gives every such sight.
+std::set<Sight> sights_after(const InterruptedStore& written, const RunId& name,
+                             const std::function<void(const tp::Run&)>& command) {
+  std::set<Sight> sights;
+  for (int64_t calls = 0;; ++calls) {
+    SCOPED_TRACE(calls);
+    InterruptedStore store = written;
+    std::optional<Sight> sight;
+    store.calls_before = calls;
+    store.interruption = [&](InterruptedStore& /*same*/) {
+      if (!read_run_info(store, name)) return;
+      const tp::Run run = run_in(store, name);
+      command(run);
+      EXPECT_TRUE(settle_deeds_of_run(store, run.id()));
+      sights.insert(sight.emplace(sight_of(run)));
+    };
+    visit_while_it_moves(store, kJet, {5000, 5000, 3});
+    if (store.calls_before >= 0) return sights;
+    const Sight now = sight_of(run_in(store, name));
+    EXPECT_EQ(sight.value_or(now), now);
+    EXPECT_THAT(store.list(".upkeep/decisions").value(), ::testing::IsEmpty());
+  }
+}
+
+TEST(Visit, DeletesNothingOnceItsRuleIsWithdrawn) {
+  const auto never = [](const tp::Run& run) { EXPECT_TRUE(set_expiry_of_run(run.store(), kJet, {{}, 1})); };
+  EXPECT_EQ(sights_after(with_three_steps({}, {.after_seconds = 1}), kJet, never),
+            (std::set<Sight>{{{0, 1, 2}, false}, {{}, false}, {{}, true}}));
+}
+
+TEST(Visit, AddsNoWindowOnceTheyAreClosed) {
+  const auto close = [](const tp::Run& run) { EXPECT_TRUE(mark_closed(run.store(), run.id(), {})); };
+  EXPECT_EQ(sights_after(with_three_steps({{2}, true}, {}), {"jet.over2", "0"}, close),
+            (std::set<Sight>{{{}, false}, {{0}, false}, {{0, 2}, false}}));
+}
+
+TEST(Visit, KnowsWindowsWithoutReceiptsByTheStepsThatThePoolDeleted) {
+  InterruptedStore store = with_three_steps({{3}}, {.keep_last = 1});
+  ASSERT_EQ(catch_up(store), "");
+  store.move_folder("jet.over3", "archive");
+  store.move_folder("jet/0/windows", "never-written");
+  for (const StepIndex step : {0, 1})
+    store.files.at(layout::digests(kJet, step)) = wrap(FileKind::kStepDigests, Digests());
+  EXPECT_EQ(catch_up(store), "");
+  EXPECT_THAT(store.list("jet.over3").value(), ::testing::IsEmpty());
+}
+
+TEST(Visit, LetsALaterStepShowThatOneWithAFalseDateIsOld) {
+  InterruptedStore store = with_three_steps({}, {.after_seconds = 1, .keep_last = 1});
+  testing::RunWriter(store, run_in(store, kJet).declaration()).publish(0, 1, [](Manifest& manifest) {
+    manifest.published_unix_ms = 1'000'000'000;
+  });
+  EXPECT_EQ(visit_while_it_moves(store, kJet, {5000, 5000, 3}), "");
+  EXPECT_EQ(sight_of(run_in(store, kJet)), Sight({2}, false));
+}
+
+TEST(Visit, KeepsARunThatHasLostItsLastSnapshot) {
+  InterruptedStore store = with_three_steps({}, {.after_seconds = 1});
+  ASSERT_TRUE(mark_closed(store, kJet, {.generation = 2, .published = 3}));
+  EXPECT_THAT(visit_while_it_moves(store, kJet, {5000, 5000, 3}), ::testing::HasSubstr("last snapshot"));
+  EXPECT_EQ(sight_of(run_in(store, kJet)), Sight({}, false));
+}
+
+Result<Printout> carry_out(Store& store, const RemoveResults& order) {
+  return run_as_seen(store, order.run).and_then([&](const tp::Run& run) {
+    return remove_as_ordered(Reader(borrow_store(store)), run, order);
+  });
+}
+
+Result<SeenRun> see_jet(Store& store, uint8_t purpose) {
+  return see_run(Reader(borrow_store(store)), {"jet", {}, purpose},
+                 [](const RunId& /*run*/) { return false; });
+}
+
+TEST(Order, ThatComesLateReachesNothingNewer) {
+  InterruptedStore store;
+  testing::RunWriter writer(store, {.id = kJet, .fields = {{.name = "u", .shape = {2, 3, 4}}}});
+  writer.publish(0, 1);
+  const SeenRun open = see_jet(store, SeeRun::kRemoveSteps).value();
+  writer.publish(1, 1);
+  writer.close();
+  EXPECT_TRUE(carry_out(store, {open, 100}));
+  EXPECT_FALSE(carry_out(store, {open}));
+  EXPECT_EQ(sight_of(run_in(store, kJet)), Sight({1}, false));
+
+  const SeenRun closed = see_jet(store, SeeRun::kRemoveRun).value();
+  store.move_folder("jet", "archive");
+  testing::RunWriter(store, {.id = {"jet", "0", RunUid{8}}, .fields = {{.name = "u", .shape = {2, 3, 4}}}})
+      .close();
+  EXPECT_FALSE(carry_out(store, {closed}));
+  EXPECT_EQ(run_in(store, kJet.by_name()).deleted(), false);
+}
+
+TEST(Order, ThatComesLateBringsNoRuleBack) {
+  InterruptedStore store = with_three_steps({}, {});
+  const RunRule slip{{.keep_last = 1}, 1};
+  ASSERT_TRUE(set_expiry_of_run(store, kJet, slip));
+  ASSERT_TRUE(set_expiry_of_run(store, kJet, {{}, 2}));
+  EXPECT_TRUE(set_expiry_of_run(store, kJet, slip));
+  EXPECT_FALSE(set_expiry_of_run(store, kJet, {slip.expiry, 2}));
+  EXPECT_EQ(catch_up(store), "");
+  EXPECT_EQ(sight_of(run_in(store, kJet)), Sight({0, 1, 2}, false));
+}
+
+TEST(Order, ToRemoveARunCanBeRepeatedAfterACrashAnywhere) {
+  InterruptedStore written = with_three_steps({{2}}, {.keep_last = 1});
+  ASSERT_EQ(catch_up(written), "");
+  const auto remove = [](Store& store) {
+    return see_jet(store, SeeRun::kRemoveRun).and_then([&](const SeenRun& run) {
+      return carry_out(store, {run});
+    });
+  };
+  for (int64_t calls = 0;; ++calls) {
+    SCOPED_TRACE(calls);
+    InterruptedStore store = written;
+    store.calls_before = calls;
+    store.interruption = [](InterruptedStore& same) { same.is_down = true; };
+    if (remove(store)) return;
+    store.is_down = false;
+    std::ignore = remove(store);  // Nothing may be left to do.
+    for (const char* folder : {"jet/0/digests", "jet/0/steps", "jet/0/windows/000000000002"})
+      EXPECT_THAT(store.list(folder).value(), ::testing::IsEmpty());
+  }
+}
+
+TEST(Adoption, KeepsTheRuleThatWasSet) {
+  InterruptedStore store = with_three_steps({}, {.keep_last = 1});
+  ASSERT_TRUE(set_expiry_of_run(store, kJet, {{.keep_last = 9}, 1}));
+  const Declaration next =
+      continue_run(store, run_in(store, kJet).info(), "next", RunUid{9}).value().declaration;
+  EXPECT_EQ(expiry_of_run(store, next).value().expiry.keep_last, 9);
+  EXPECT_EQ(has_file(store, note_key(note_name(next.id))), true);
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ Result<std::optional<int64_t>> read_store_clock(Store& store) {
   const auto dated = outcome_of(::utimensat(folder->number(), ".", nullptr, 0)).and_then([&] {
     return outcome_of(::fstat(folder->number(), &status));
   });
-  if (dated) return int64_t{status.st_mtim.tv_sec} * 1000;
+  if (dated) return int64_t{status.st_ctim.tv_sec} * 1000;
   return fail(Code::kUnavailable, "cannot read the clock of {}: {}", (*root)->path().string(),
               dated.error().message());
 }

@@ -118,7 +118,7 @@ tidepool_status tidepool_results_dataset_json(const tidepool_results* results, c
                                               const char* run, int timeline, char** json) {
   return call({results, simulation, json}, [&] {
     const tp::SeriesChoice choice{simulation, optional_text(run), timeline != 0};
-    return tp::read_series(results->reader, choice).and_then([&](const tp::Series& series) {
+    return tp::with_series(results->reader, choice, [&](const tp::Series& series) {
       return tp::make_dataset(series.parts, {}).and_then([&](const tp::Dataset& dataset) {
         return tp::check_decoded_alike(dataset).map([&] {
           tp::Json described = tp::describe(dataset);

@@ -20,7 +20,7 @@ struct Options : RunOptions {
   uint32_t wait_s = 30;
 };
 
-Result<Series> choose(const Options& options) {
+Result<> with_chosen(const Options& options, const std::function<Result<>(const Series&)>& use) {
   const Result<Reader> reader = Reader::open(options.store);
   if (!reader) return fail(reader.error());
   const SeriesChoice choice{options.name, options.run, options.timeline, options.from, options.to};
@@ -29,7 +29,7 @@ Result<Series> choose(const Options& options) {
       fmt::print(stderr, "Waiting for the pool, which has just published step {}; --wait 0 does not\n", step);
   };
   return await_publishing(*reader, choice, std::chrono::seconds(options.wait_s), waiting).and_then([&] {
-    return read_series(*reader, choice);
+    return with_series(*reader, choice, use);
   });
 }
 
@@ -73,12 +73,14 @@ Result<> export_steps(const Options& options) {
   if (options.compress && options.zarr.empty()) return fail(Code::kInvalid, "--compress needs --zarr");
   const Result<NetcdfWriter> write_netcdf = options.netcdf.empty() ? nullptr : netcdf_writer();
   if (!write_netcdf) return fail(write_netcdf.error());
-  return choose(options).and_then([&](const Series& series) {
-    Result<> done = write(options, series.parts, *write_netcdf);
-    std::fflush(stdout);
-    for (const std::string& note : series.left_out) fmt::print(stderr, "{}.\n", note);
-    return done;
+  std::vector<std::string> left_out;
+  Result<> done = with_chosen(options, [&](const Series& series) {
+    left_out = series.left_out;
+    return write(options, series.parts, *write_netcdf);
   });
+  std::fflush(stdout);
+  for (const std::string& note : left_out) fmt::print(stderr, "{}.\n", note);
+  return done;
 }
 
 Action define(CLI::App& app) {

@@ -1,5 +1,6 @@
 #include "helper/upkeep/accumulator.hpp"
 
+#include <bit>
 #include <cmath>
 
 #include "common/codec/cells.hpp"
@@ -9,6 +10,8 @@ namespace {
 
 // So many values go through all the loops together, while they are in the nearest cache.
 constexpr size_t kStretch = 512;
+// A sum of squares then overflows only if its variance does.
+constexpr double kSquareScale = 1.0 / std::bit_ceil(kMaxWindowSteps);
 
 template <class T>
 class AccumulatorOf final : public Accumulator {
@@ -23,8 +26,9 @@ class AccumulatorOf final : public Accumulator {
     };
     if (wants(Statistic::kMean) || wants(Statistic::kVariance)) means_.resize(values);
     if (wants(Statistic::kVariance)) squares_.resize(values);
-    if (wants(Statistic::kMin)) minima_.resize(values, Limits::max());
-    if (wants(Statistic::kMax)) maxima_.resize(values, Limits::lowest());
+    if (wants(input.is_reversed ? Statistic::kMax : Statistic::kMin)) minima_.resize(values, Limits::max());
+    if (wants(input.is_reversed ? Statistic::kMin : Statistic::kMax))
+      maxima_.resize(values, Limits::lowest());
     for (const long double mark : input.marks) {
       if (mark >= Limits::lowest() && mark <= Limits::max() && static_cast<T>(mark) == mark)
         marks_.push_back(static_cast<T>(mark));
@@ -68,7 +72,7 @@ class AccumulatorOf final : public Accumulator {
     if (statistic == Statistic::kMean) return collect(kNoReal, [&](size_t at) { return means_[at]; });
     if (statistic == Statistic::kVariance)
       return collect(kNoReal, [&](size_t at) { return variance_at(at); });
-    const std::vector<T>& extremes = statistic == Statistic::kMin ? minima_ : maxima_;
+    const std::vector<T>& extremes = (statistic == Statistic::kMin) != input_.is_reversed ? minima_ : maxima_;
     const T none = Limits::is_integer && !marks_.empty() ? marks_.front() : Limits::quiet_NaN();
     return collect(none, [&](size_t at) { return extremes[at]; });
   }
@@ -100,7 +104,7 @@ class AccumulatorOf final : public Accumulator {
         const auto value = static_cast<double>(values[at]);
         const double before = means[at];
         const double after = means[at] = before + (value * weight - before * weight);
-        squares[at] += (value - before) * (value - after);
+        squares[at] += (value - before) * kSquareScale * (value - after);
       }
     } else if (!means_.empty()) {
       for (size_t at = first; at < end; ++at)
@@ -119,7 +123,9 @@ class AccumulatorOf final : public Accumulator {
     return steps_ - (misses.empty() ? 0 : misses[at % kStretch]);
   }
 
-  [[nodiscard]] double variance_at(size_t at) const { return std::max(0.0, squares_[at]) / count_at(at); }
+  [[nodiscard]] double variance_at(size_t at) const {
+    return std::max(0.0, squares_[at]) / count_at(at) / kSquareScale;
+  }
 
   template <class Out>
   [[nodiscard]] Buffer collect(Out none, const auto& value_at) const {

@@ -24,8 +24,9 @@ double largest_in(const WindowInput& input, const Magnitudes& sizes) {
 
 // No value that was read is further than this from the one that was sent.
 double input_error(const WindowInput& input, const Magnitudes& sizes) {
-  return std::max(input.absolute_error,
-                  input.pointwise_error / (1 - input.pointwise_error) * largest_in(input, sizes));
+  // See kNarrowingError.
+  const double largest = std::max<double>(largest_in(input, sizes), input.field.narrowed ? 2 * FLT_MIN : 0);
+  return std::max(input.absolute_error, input.pointwise_error / (1 - input.pointwise_error) * largest);
 }
 
 std::string squared_units(const std::string& units) {
@@ -38,6 +39,14 @@ std::string squared_units(const std::string& units) {
 
 std::string output_name(const FieldSpec& field, Statistic statistic) {
   return field.is_static ? field.name : with_suffix(field.name, fmt::format("_{}", name_of(statistic)));
+}
+
+double scale_in(const Attributes& attributes) {
+  const auto scale = attributes.find("scale_factor");
+  if (scale == attributes.end()) return 1;
+  const Attribute& given = scale->second;
+  if (!given.reals.empty()) return given.reals.front();
+  return given.integers.empty() ? 1 : static_cast<double>(given.integers.front());
 }
 
 FieldSpec output_field(const WindowInput& input, Statistic statistic) {
@@ -79,11 +88,8 @@ Attributes output_attributes(const WindowInput& input, Statistic statistic, Attr
   if (statistic != Statistic::kVariance) return attributes;
   for (const char* name : {"add_offset", "valid_min", "valid_max", "valid_range", "calendar"})
     attributes.erase(name);
-  if (const auto scale = attributes.extract("scale_factor")) {
-    const Attribute& given = scale.mapped();
-    const double factor = given.reals.empty() ? static_cast<double>(given.integers.at(0)) : given.reals[0];
+  if (const double factor = scale_in(attributes); attributes.contains("scale_factor"))
     attributes["scale_factor"] = {.reals = {std::min(factor * factor, DBL_MAX)}};
-  }
   return attributes;
 }
 

@@ -7,6 +7,9 @@ namespace tp::upkeep {
 
 std::string output_name(const FieldSpec& field, Statistic statistic);
 
+// Its `scale_factor`, or 1.
+double scale_in(const Attributes& attributes);
+
 // All but its bound.
 FieldSpec output_field(const WindowInput& input, Statistic statistic);
 Attributes output_attributes(const WindowInput& input, Statistic statistic, Attributes of_input);

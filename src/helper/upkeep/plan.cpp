@@ -5,30 +5,39 @@
 
 #include "common/format/axes.hpp"
 #include "common/format/missing_value.hpp"
+#include "helper/upkeep/cover.hpp"
+#include "helper/upkeep/outputs.hpp"
 #include "results/reader/error_bound.hpp"
 
 namespace tp::upkeep {
 namespace {
 
 constexpr uint64_t kLeastTileValues = uint64_t{1} << 20;
-constexpr uint64_t kLeastSparseTileValues = uint64_t{1} << 12;
 constexpr size_t kMostTilesInABatch = 512;
 constexpr size_t kMostBatchesInAShare = 16;  // They share one reading of the manifests.
 constexpr size_t kEnoughShares = 64;
 
 // Whole blocks, if they are all alike, so that no chunk is decoded twice.
-Point tile_shape(const FieldSpec& field, std::span<const StoredBlock> blocks) {
-  const Point shape = field.domain().lengths();
-  Point tile = std::ranges::max_element(blocks, {}, [](const StoredBlock& block) {
-                 return block.box.cells();
-               })->box.lengths();
-  const auto values = [&] { return Box::of({}, tile).cells() * components_of(field.dtype); };
+Point tile_shape(const Point& shape, Point tile, Dtype dtype) {
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) tile[axis] = std::min(tile[axis], shape[axis]);
+  const auto values = [&] { return Box::of({}, tile).cells() * components_of(dtype); };
   for (size_t axis = kMaxAxes; axis-- > 0;) {
-    while (values() < (field.holes ? kLeastSparseTileValues : kLeastTileValues) && tile[axis] < shape[axis])
+    while (values() < kLeastTileValues && tile[axis] < shape[axis])
       tile[axis] = std::min(2 * tile[axis], shape[axis]);
   }
   for (uint64_t& side : tile) side = std::clamp<uint64_t>(kBatchValues / (values() / side), 1, side);
   return tile;
+}
+
+void for_each_tile(const Box& box, const Point& tile, const std::function<void(const Box&)>& visit) {
+  Point count = box.lengths();
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) count[axis] = (count[axis] - 1) / tile[axis] + 1;
+  for_each_row(Box::of({}, count), [&](Point corner) {
+    for (size_t axis = 0; axis < kMaxAxes; ++axis)
+      corner[axis] = box.first()[axis] + corner[axis] * tile[axis];
+    for (uint64_t left = count.back(); left > 0; --left, corner.back() += tile.back())
+      visit(intersect(Box::of(corner, tile), box));
+  });
 }
 
 // All that says where a cell lies, and what its number means.
@@ -43,31 +52,19 @@ std::string meaning_of(const FieldSpec& field, ArrayKind kind) {
 }
 
 struct Surveyed {
+  Cover cover;
   WindowInput input;
   std::string meaning;
-  std::optional<Point> tile;
-  std::set<Point> corners;  // Of the tiles in which some step has a cell.
-  std::vector<Box> last_boxes;
+  Box largest;  // Of its blocks.
 
-  void cover(std::span<const StoredBlock> blocks) {
-    if (blocks.empty() || std::ranges::equal(last_boxes, blocks, {}, {}, &StoredBlock::box)) return;
-    last_boxes.clear();
+  Result<> add(std::span<const StoredBlock> blocks) {
+    std::vector<Box> boxes;
     for (const StoredBlock& block : blocks) {
-      last_boxes.push_back(block.box);
-      if (block.box.cells() == 0) continue;
-      if (!tile) tile = tile_shape(input.field, blocks);
-      Point first = block.box.first();
-      Point count = block.box.ends();
-      for (size_t axis = 0; axis < kMaxAxes; ++axis) {
-        first[axis] /= (*tile)[axis];
-        count[axis] = (count[axis] - 1) / (*tile)[axis] + 1 - first[axis];
-      }
-      for_each_row(Box::of(first, count), [&](Point corner) {
-        std::ranges::transform(corner, *tile, corner.begin(), std::multiplies());
-        for (uint64_t left = count.back(); left > 0; --left, corner.back() += tile->back())
-          corners.insert(corner);
-      });
+      if (block.box.cells() > largest.cells()) largest = block.box;
+      boxes.push_back(block.box);
     }
+    if (!input.field.holes && largest.cells() > 0) boxes = {input.field.domain()};
+    return cover.add_step(std::move(boxes));
   }
 };
 
@@ -103,16 +100,17 @@ class Planner {
     return {};
   }
 
-  void finish() {
+  Result<> finish() {
     std::vector<Batch> batches;
     uint64_t values = 0;
     for (auto& [key, surveyed] : fields_) {
       const FieldSpec& field = surveyed.input.field;
       const bool changes = changing_.contains(field.name);
       if (!field.is_static) plan_.steps_of.try_emplace(field.name, changes ? 0 : surveyed.input.steps());
-      if (changes) continue;
-      for (const Point& corner : surveyed.corners) {
-        const Box box = intersect(Box::of(corner, *surveyed.tile), field.domain());
+      if (changes || (field.is_static && passes_for_a_result(field.name))) continue;
+      const Result<std::vector<Box>> pieces = surveyed.cover.finish();
+      if (!pieces) return fail(pieces.error());
+      const auto add_tile = [&](const Box& box) {
         const uint64_t more = box.cells() * components_of(field.dtype);
         if (batches.empty() || values + more > kBatchValues || batches.back().size() == kMostTilesInABatch) {
           batches.emplace_back();
@@ -120,23 +118,37 @@ class Planner {
         }
         values += more;
         batches.back().push_back({static_cast<uint32_t>(plan_.inputs.size()), box});
-      }
+      };
+      for (const Box& piece : *pieces)
+        for_each_tile(piece, tile_shape(piece.lengths(), surveyed.largest.lengths(), field.dtype), add_tile);
       plan_.inputs.push_back(std::move(surveyed.input));
     }
     const size_t each = std::clamp<size_t>(batches.size() / kEnoughShares, 1, kMostBatchesInAShare);
     plan_.shares.resize((batches.size() + each - 1) / each);
     for (size_t at = 0; at < batches.size(); ++at) plan_.shares[at / each].push_back(std::move(batches[at]));
+    return {};
   }
 
  private:
+  // Whether a field that has no result would have had one of this name.
+  [[nodiscard]] bool passes_for_a_result(const std::string& name) const {
+    return std::ranges::any_of(changing_, [&](const std::string& field) {
+      return std::ranges::any_of(
+          fields_.lower_bound({field, 0})->second.input.statistics,
+          [&](Statistic statistic) { return output_name({.name = field}, statistic) == name; });
+    });
+  }
+
   Result<> add(const Step& step, const OwnField& own, size_t position) {
     const FieldSpec& field = *own.spec;
-    Surveyed& surveyed = fields_[{field.name, own.entry->level}];
+    Surveyed& surveyed =
+        fields_.try_emplace({field.name, own.entry->level}, Surveyed{Cover(extra_boxes_)}).first->second;
     WindowInput& input = surveyed.input;
     const std::string meaning = meaning_of(field, own.entry->kind);
     if (surveyed.meaning.empty()) {
       surveyed.meaning = meaning;
       input = {field, own.entry->kind, own.entry->level, marks_of(field), std::vector<bool>(steps_)};
+      input.is_reversed = !field.is_static && scale_in(field.attributes) < 0;
       input.field.attributes.clear();
       if (field.is_static) input.statistics = {Statistic::kMin};
     } else if (field.is_static) {
@@ -146,6 +158,7 @@ class Planner {
     if (changing_.contains(field.name)) return {};
     input.counts[position] = true;
     input.field.holes |= field.holes;
+    input.field.narrowed |= field.narrowed;
     for (size_t each = 0; each < field.over_time.windows.size(); ++each) {
       const auto statistic = static_cast<Statistic>(each);
       if (field.over_time.windows[each] == length_ && std::ranges::count(input.statistics, statistic) == 0)
@@ -156,8 +169,10 @@ class Planner {
     input.absolute_error = error.absolute;
     input.pointwise_error = error.pointwise;
     plan_.attributes[field.name] = field.attributes;
-    if (surveyed.tile && !input.field.holes) return {};
-    return step.load({&own.id, 1}).map([&](const auto& loaded) { surveyed.cover(loaded.front()->blocks); });
+    if (surveyed.largest.cells() > 0 && !input.field.holes) return {};
+    return step.load({&own.id, 1}).and_then([&](const auto& loaded) {
+      return surveyed.add(loaded.front()->blocks);
+    });
   }
 
   WindowPlan& plan_;
@@ -165,6 +180,7 @@ class Planner {
   uint32_t length_;
   std::map<std::pair<std::string, uint32_t>, Surveyed> fields_;  // By name and level.
   std::set<std::string> changing_;
+  size_t extra_boxes_ = 0;
 };
 
 Result<std::optional<Step>> described_step(const Source& source, StepIndex index) {
@@ -200,7 +216,7 @@ Result<WindowPlan> plan_window(const Run& run, WindowName name, StepIndex end, u
     });
     if (!added) return fail(added.error());
   }
-  planner.finish();
+  if (const Result<> cut = planner.finish(); !cut) return fail(cut.error());
   return (number ? *number : run.numbering().number_of(first)).map([&](int64_t found) {
     plan.number = found;
     return std::move(plan);

@@ -4,6 +4,7 @@
 #include "common/store/run_files.hpp"
 #include "helper/node/tidy.hpp"
 #include "helper/upkeep/accumulator.hpp"
+#include "helper/upkeep/cover.hpp"
 #include "helper/upkeep/source.hpp"
 
 namespace tp::upkeep {
@@ -32,6 +33,15 @@ std::vector<bool> unmarked_holes(const FieldSpec& field, std::span<const StoredB
     });
   }
   return holes;
+}
+
+// A read looks at each block that it is given.
+FieldResult part_within(const FieldResult& field, const Box& box) {
+  FieldResult part{.field = field.field};
+  for (const StoredBlock& block : field.blocks) {
+    if (intersect(block.box, box).cells() > 0) part.blocks.push_back(block);
+  }
+  return part;
 }
 
 class ShareWork {
@@ -103,17 +113,25 @@ class ShareWork {
   Result<> read(const Batch& batch, size_t position, Reading& reading) const {
     reading.cells.resize(batch.size());
     reading.holes.resize(batch.size());
-    for (size_t at = 0; at < batch.size(); ++at) {
-      const WindowInput& input = input_of(batch[at]);
+    for (size_t first = 0, end = 0; first < batch.size(); first = end) {
+      Box bounds = batch[first].box;
+      for (; end < batch.size() && batch[end].input == batch[first].input; ++end)
+        bounds = bounds_of(bounds, batch[end].box);
+      const WindowInput& input = input_of(batch[first]);
       if (!input.counts[position]) continue;
-      reading.cells[at].resize(batch[at].box.cells() * size_of(input.field.dtype));
-      Result<> done = open(input.field.is_static ? 0 : share_.window.first + position, reading.step)
-                          .and_then([&] { return reading.step->field(input.field.name, input.level); })
-                          .and_then([&](const FieldResult* field) {
-                            reading.holes[at] = unmarked_holes(input.field, field->blocks, batch[at].box);
-                            return reading.step->read(*field, batch[at].box, reading.cells[at], 1);
-                          });
-      if (!done) return done;
+      const Result<const FieldResult*> field =
+          open(input.field.is_static ? 0 : share_.window.first + position, reading.step).and_then([&] {
+            return reading.step->field(input.field.name, input.level);
+          });
+      if (!field) return fail(field.error());
+      const FieldResult near = part_within(**field, bounds);
+      for (size_t at = first; at < end; ++at) {
+        const Box& tile = batch[at].box;
+        const FieldResult part = part_within(near, tile);
+        reading.cells[at].resize(tile.cells() * size_of(input.field.dtype));
+        reading.holes[at] = unmarked_holes(input.field, part.blocks, tile);
+        if (Result<> done = reading.step->read(part, tile, reading.cells[at], 1); !done) return done;
+      }
     }
     return {};
   }

@@ -19,7 +19,8 @@ struct WindowInput {
   std::vector<Statistic> statistics;  // A copy has kMin.
   double absolute_error = 0;          // The largest of each kind among those steps.
   double pointwise_error = 0;
-  MSGPACK_DEFINE(field, kind, level, marks, counts, statistics, absolute_error, pointwise_error)
+  bool is_reversed = false;  // Its scale is negative, so its lowest number stands for its highest value.
+  MSGPACK_DEFINE(field, kind, level, marks, counts, statistics, absolute_error, pointwise_error, is_reversed)
 
   [[nodiscard]] int64_t steps() const { return std::count(counts.begin(), counts.end(), true); }
 };

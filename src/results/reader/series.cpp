@@ -135,6 +135,22 @@ Result<Series> read_series(const Reader& reader, const SeriesChoice& choice) {
       .map([&] { return std::move(series); });
 }
 
+Result<> with_series(const Reader& reader, const SeriesChoice& choice,
+                     const std::function<Result<>(const Series&)>& use) {
+  constexpr int kMostAttempts = 20;  // Steps may expire faster than they can be read.
+  const auto has_lost_a_step = [](const TimelinePart& part) {
+    const Result<std::vector<int64_t>> now = part.run.steps();
+    return now && !std::ranges::includes(*now, part.steps);
+  };
+  for (int attempt = 1;; ++attempt) {
+    const Result<Series> series = read_series(reader, choice);
+    Result<> done = series.and_then(use);
+    if (done || !series || done.error().code != Code::kNotFound || attempt == kMostAttempts ||
+        std::ranges::none_of(series->parts, has_lost_a_step))
+      return done;
+  }
+}
+
 Result<> await_publishing(const Reader& reader, const SeriesChoice& choice, std::chrono::milliseconds limit,
                           const std::function<void(int64_t)>& waiting) {
   const Result<Run> run = reader.run(choice.name, choice.run);

@@ -20,6 +20,9 @@ struct Series {
 };
 
 Result<Series> read_series(const Reader& reader, const SeriesChoice& choice);
+// Gives it to `use`. If that fails since one of the steps has been deleted meanwhile, it begins again.
+Result<> with_series(const Reader& reader, const SeriesChoice& choice,
+                     const std::function<Result<>(const Series&)>& use);
 
 // A job's last steps are published some time after it exits. Blocks while the chosen run is open and goes on
 // publishing steps of the range, for about `limit` at most. Calls `waiting` for each step that comes.

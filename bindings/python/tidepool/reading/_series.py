@@ -4,7 +4,7 @@ import abc
 import math
 import time
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+from typing import Any, TypeVar
 
 from numpy.typing import NDArray
 
@@ -14,6 +14,9 @@ from .step import Step
 
 POLL_SECONDS = 0.1
 IDLE_POLL_SECONDS = 1.0  # A look at the state is several requests.
+MOST_ATTEMPTS = 20  # Steps may expire faster than they can be read.
+
+T = TypeVar("T")
 
 
 def polls(timeout: float | None, what: str) -> Iterator[float]:
@@ -58,18 +61,30 @@ class Series(abc.ABC):
     def _sources(self, steps: Iterable[int] | None) -> list[Source]:
         """Of these steps, or else of all."""
 
+    def _read(self, steps: Iterable[int] | None, read: Callable[[list[Source]], T]) -> T:
+        """Begins again if a step that the caller did not name has been deleted meanwhile."""
+        sources = self._sources(steps)
+        for _ in range(MOST_ATTEMPTS - 1 if steps is None else 0):
+            try:
+                return read(sources)
+            except KeyError:
+                listed, sources = {number for _, number in sources}, self._sources(None)
+                if listed <= {number for _, number in sources}:
+                    raise
+        return read(sources)
+
     def series(self, field: str, index: Any = Ellipsis, *, steps: Iterable[int] | None = None,
                level: int | None = None) -> Probe:
         """`self[step][field][index]` in each step that has the field, or each of `steps` that does.
 
         It reads many steps at once. IndexError if the index means other cells in a step of another shape.
         """
-        return probe(self._sources(steps), field, index, level)
+        return self._read(steps, lambda sources: probe(sources, field, index, level))
 
     def statistics(self, field: str, *, steps: Iterable[int] | None = None,
                    level: int | None = None) -> dict[str, NDArray[Any]]:
         """The arrays "step", "time", "count", "min", "max", "mean" and "variance", over the same steps."""
-        return statistics(self._sources(steps), field, level)
+        return self._read(steps, lambda sources: statistics(sources, field, level))
 
     def latest(self) -> Step:
         """The published step with the highest number. LookupError if there is none."""

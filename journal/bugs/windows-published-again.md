@@ -1,0 +1,11 @@
+# Windows were published again after a rename or an archive
+
+**Found** by the tester of windows and deletion: the next rule made the pool average the checkpoints that were left. A run that had been away also left its windows open for good.
+
+**Cause.** Only the run's note knew of its windows. It goes when the work is done or the run is away, and its name is a hash of the run's.
+
+**Fix.** The run's folder names its runs of windows, and has their receipts. Notes of earlier releases are taken up. For a run that has no note either, the digests that the pool left show which windows were published.
+
+**Test.** `test_archived_windows_are_not_published_again`, `test_its_windows_are_not_published_again_once_they_are_archived`, `Visit.KnowsWindowsWithoutReceiptsByTheStepsThatThePoolDeleted` and `Model.*`.
+
+**Cost.** New kinds of file. If an earlier release finished a run and deleted none of a window's steps, nothing shows that window once it is archived. It may then be published again, with the same values.

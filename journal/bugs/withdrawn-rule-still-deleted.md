@@ -1,0 +1,11 @@
+# A rule went on deleting after `expire --never`
+
+**Found** by the tester of open leads: the command succeeded while 500 steps were listed, and they and the run were deleted afterwards.
+
+**Cause.** A visit read the rule once, for up to 512 steps and the run.
+
+**Fix.** The pool writes each expiry down, reads the rules again, and creates a verdict. `expire` stops those without a verdict, finishes the others, and says so. See [deletion-on-proof](../deletion-on-proof.md).
+
+**Test.** `Visit.DeletesNothingOnceItsRuleIsWithdrawn` withdraws the rule before each call in turn.
+
+**Cost.** About a dozen more calls in a visit that expires steps. In a store with no room for the two files the pool only reads the rules again, so a rule that finds room in the next moment can still come too late.

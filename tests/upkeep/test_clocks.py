@@ -1,0 +1,49 @@
+"""No one machine's time of day makes a step expire early, or keeps it."""
+
+import os
+
+import numpy as np
+import pytest
+
+import tidepool
+from faults.conftest import make_drill  # noqa: F401
+from faults.rig.members import FAKETIME
+from support.processes import wait_until
+from support.windows import wait_for_steps
+
+pytestmark = pytest.mark.skipif(not FAKETIME, reason="needs libfaketime")
+MONTH = 30 * 86400
+
+
+def write(pool, names, **rule):
+    with tidepool.connect(pool.file) as client:
+        for name in names:
+            with client.open(name, "0", writer=0, writers=1, **rule).step(0) as step:
+                step.put("u", np.ones(4))
+    for name in names:
+        wait_until((pool.store / f"{name}/0/manifests/{0:012}").exists)
+    return [tidepool.results(pool.store)[name] for name in names]
+
+
+@pytest.mark.parametrize("offset", ["-60d", "+60d"])
+def test_the_oldest_helpers_machine_has_a_wrong_clock(make_drill, offset):  # noqa: F811
+    site = make_drill(6, helpers_per_domain=2).site
+    helpers = list(site.members.values())
+    for helper in helpers:
+        helper.use_false_clock()
+        helper.restart()
+    kept = write(site, [f"before{n}" for n in range(12)], expire_after=MONTH)
+    for helper in helpers[:2]:
+        helper.set_clock(offset)
+    kept += write(site, [f"during{n}" for n in range(12)], expire_after=MONTH)
+    site.run("expire", "before0", "--after", "31d")  # Every run is visited.
+    for run in write(site, [f"brief{n}" for n in range(12)], expire_after=6):
+        wait_for_steps(run, [])
+    assert [run.steps() for run in kept] == [[0]] * len(kept)
+
+
+def test_the_command_has_a_wrong_clock(shared_pool):
+    [run] = write(shared_pool, ["young"], expire_after=MONTH)
+    shared_pool.run("upkeep", "young", env=os.environ | dict(
+        LD_PRELOAD=str(FAKETIME), FAKETIME="+365d", NO_FAKE_STAT="1", FAKETIME_DONT_FAKE_MONOTONIC="1"))
+    assert run.steps() == [0]
