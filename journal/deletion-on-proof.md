@@ -20,6 +20,7 @@ The note keeps the ranges that count. That cannot go stale, since `rm` and expir
 Receipts lie in the source's folder, so a rename or an archive takes them along. Moving the whole note there was simpler, but a paused visit can overwrite it with an old one.
 A receipt is written after its window, from the manifest that won. That also serves windows of earlier releases. Written before, it would have had to bind rivals whose plans differ after an `rm`.
 The seeded test found the gap that this leaves, in seed 422: a crash before the receipt, and then a rename, published that window twice. So the folder also notes which window was begun last.
+Seed 432 did the same with a deed that was decided and not yet done. With both fixed, 25,000 seeds passed.
 
 ## Grounds that can be withdrawn
 

@@ -169,5 +169,23 @@ TEST(Model, HoldsWhicheverCallFails) {
   }
 }
 
+TEST(Model, HoldsUnderErrorsCrashesRivalsTornListingsAndLostNotes) {
+  for (uint64_t seed = 0; seed < 1500 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(~seed);
+    World(seed).live([&](World& world) {
+      if (random() % 5 == 0) world.lose_note();
+      world.store.is_down = false;
+      world.store.hides_marks = random() % 5 == 0;
+      world.store.calls_before = static_cast<int64_t>(random() % 400);
+      world.store.interruption = [&world, fault = random() % 3](InterruptedStore& store) {
+        store.fails_once = fault == 0;
+        store.is_down = fault == 1;
+        if (fault == 2) world.visit();
+      };
+    });
+  }
+}
+
 }  // namespace
 }  // namespace tp::upkeep

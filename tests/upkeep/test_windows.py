@@ -233,6 +233,17 @@ def test_archived_windows_are_not_published_again(shared_pool, tmp_path):
     assert not (shared_pool.store / "shelved.over4").exists()
 
 
+@pytest.mark.parametrize("name", ["sea", "s" * 80])
+def test_windows_are_idle_when_their_run_is(pool, name):
+    write(pool, name, range(4), put_number, finish=False)
+    store = tidepool.results(pool.store)
+    windows = store[wait_until(lambda: set(store) - {name}).pop()]
+    windows.wait(0, timeout=60)
+    assert windows.state() == "open"
+    pool.down()
+    assert [step.number for step in windows.follow(timeout=20, until_idle=True)] == [0]
+
+
 def test_a_damaged_manifest_may_ask_for_any_window(shared_pool):
     run = write(shared_pool, "unread", range(4), lambda step, n: step.put("u", [n]))
     wait_until(run.closed)
@@ -293,6 +304,17 @@ def test_the_windows_of_a_removed_namesake_do_not_pass_for_a_new_run_s(pool):
     write(pool.up(), "again", range(4), lambda step, n: put_number(step, n + 10))
     wait_until(lambda: len(tidepool.results(pool.store).runs("again.over4")) == 2)
     assert closed_windows(pool.store, "again.over4")[0]["u_mean"][0] == 11.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier run's windows keep the run's name")
+def test_a_run_s_name_gives_its_own_windows(pool):
+    write(pool, "again", range(4), put_number)
+    closed_windows(pool.store, "again.over4")
+    pool.down()
+    shutil.rmtree(pool.store / "again")
+    wait_until(write(pool.up(), "again", range(4), lambda step, n: put_number(step, n + 10)).closed)
+    pool.run("upkeep", "again")
+    assert tidepool.results(pool.store).run("again.over4", "0")[0]["u_mean"][0] == 11.5
 
 
 @pytest.mark.parametrize("language", ["cpp", "fortran"])

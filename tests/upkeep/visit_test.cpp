@@ -109,6 +109,34 @@ TEST(Visit, AddsNoWindowOnceTheyAreClosed) {
             (std::set<Sight>{{{}, false}, {{0}, false}, {{0, 2}, false}}));
 }
 
+TEST(Visit, LeavesAMovedRunAndItsNamesakeAlone) {
+  const InterruptedStore written = with_three_steps({{2}, true}, {.after_seconds = 1});
+  for (int64_t calls = 0;; ++calls) {
+    SCOPED_TRACE(calls);
+    InterruptedStore store = written;
+    store.calls_before = calls;
+    store.interruption = [](InterruptedStore& same) {
+      same.move_folder("jet/0", "archive/0");
+      const Declaration next =
+          normalize({.id = {"jet", "0", RunUid{8}}, .fields = {{.name = "u", .shape = {2, 3, 4}}}}).value();
+      testing::RunWriter writer(same, declare_run(same, {next}).value().declaration);
+      for (StepIndex step = 0; step < 3; ++step) writer.publish(step, 5);
+    };
+    visit_while_it_moves(store, kJet, {5000, 5000, 3});
+    if (store.calls_before >= 0) return;
+    const tp::Run namesake = run_in(store, kJet.by_name());
+    ASSERT_EQ(sight_of(namesake), Sight({0, 1, 2}, false));
+    for (const int64_t step : {0, 1, 2}) EXPECT_EQ(first_cell(namesake.step(step).value(), "u"), 35);
+  }
+}
+
+TEST(Visit, HandsARenamedRunOn) {
+  InterruptedStore store = with_three_steps({{2}}, {});
+  store.move_folder("jet/0", "jet/1");
+  EXPECT_EQ(catch_up(store), "");
+  EXPECT_EQ(has_file(store, note_key(note_name({"jet", "1", kJet.uid}))), true);
+}
+
 TEST(Visit, KnowsWindowsWithoutReceiptsByTheStepsThatThePoolDeleted) {
   InterruptedStore store = with_three_steps({{3}}, {.keep_last = 1});
   ASSERT_EQ(catch_up(store), "");

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "common/store/run_folder.hpp"
 #include "common/store/run_order.hpp"
 #include "common/store/upkeep_files.hpp"
 
@@ -21,8 +22,10 @@ StepIndex last_with_every_field(const Declaration& declaration, StepIndex most) 
 }
 
 // Its writers go on declaring the rule that the run began with.
-Result<> hand_on_upkeep(Store& store, const RunInfo& run, const RunInfo& next) {
-  const Result<RunRule> rule = expiry_of_run(store, run.declaration);
+Result<> hand_on_upkeep(Store& whole, const RunInfo& run, const RunInfo& next) {
+  RunFolder former(whole, run.declaration.id);
+  RunFolder store(whole, next.declaration.id);
+  const Result<RunRule> rule = expiry_of_run(former, run.declaration);
   if (!rule) return fail(rule.error());
   return count_rule_changes(store, next.declaration.id).and_then([&](uint64_t own) {
     if (own > 0) return enlist_for_upkeep(store, next.declaration.id);

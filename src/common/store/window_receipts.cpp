@@ -1,6 +1,7 @@
 #include "common/store/window_receipts.hpp"
 
 #include "common/format/layout.hpp"
+#include "common/store/owners.hpp"
 #include "common/store/results.hpp"
 #include "common/store/upkeep_files.hpp"
 
@@ -77,6 +78,32 @@ Result<std::vector<std::string>> receipt_folders(Store& store, const RunId& sour
     }
     return folders;
   });
+}
+
+// Either of its names may have been cut, or have got a suffix.
+Result<std::optional<RunId>> find_source_of_windows(Store& store, const RunId& windows) {
+  const auto length = static_cast<uint32_t>(
+      std::strtoul(&windows.name[windows.name.find_last_not_of("0123456789") + 1], nullptr, 10));
+  Result<std::optional<RunId>> source;
+  const auto try_run = [&](const RunId& name) {
+    const Result<RunId> run = identify_run(store, name);
+    if (!run) source = fail(run.error());
+    if (run && comes_from(windows.uid, id_of_windows(*run, length).uid)) source = *run;
+  };
+  const auto search = [&](const std::string& folder, const auto& try_name) {
+    if (!source || *source) return;
+    const Result<std::vector<StoreEntry>> entries = store.list(folder);
+    if (!entries) source = fail(entries.error());
+    for (size_t at = 0; source && !*source && at < entries->size(); ++at) {
+      if (const auto name = layout::unescape((*entries)[at].name)) try_name(*name);
+    }
+  };
+  try_run({source_of_windows(windows.name), windows.run});
+  search("", [&](const std::string& name) {
+    if (name_of_windows(name, length) == windows.name)
+      search(layout::name_folder(name), [&](const std::string& run) { try_run({name, run}); });
+  });
+  return source;
 }
 
 }  // namespace tp

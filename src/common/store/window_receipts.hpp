@@ -1,5 +1,5 @@
 // What a run's own folder says of its windows. It goes wherever the folder does, and outlasts the windows
-// and the run's note. No file here ever changes. Every call blocks.
+// and the run's note. Every call blocks.
 //
 //   NAME/RUN/windows/LENGTH-HASH    under this name, the run has had a run of windows declared
 //   NAME/RUN/windows/LENGTH/WINDOW  that window is published, and so are all before it
@@ -15,7 +15,9 @@ namespace tp {
 struct WindowsHome {
   RunId source;  // As it was called then.
   RunId target;
-  MSGPACK_DEFINE(source, target)
+  // A window that was begun from these very steps, and its index in the target. It may lack its receipt.
+  std::optional<std::pair<uint64_t, StepIndex>> begun;
+  MSGPACK_DEFINE(source, target, begun)
 };
 
 // By the windows' length.
@@ -38,5 +40,8 @@ Result<> write_receipt(Store& store, const RunId& source, uint32_t length, uint6
 Result<uint64_t> count_receipted(Store& store, const RunId& source, uint32_t length);
 
 Result<std::vector<std::string>> receipt_folders(Store& store, const RunId& source);
+
+// The run that has this run of windows. Nothing if it has left the store.
+Result<std::optional<RunId>> find_source_of_windows(Store& store, const RunId& windows);
 
 }  // namespace tp

@@ -39,6 +39,43 @@ Result<std::optional<RunInfo>> find_run(Store& store, const RunId& run) {
   return info;
 }
 
+// What a published window shows of itself now.
+Result<WindowReceipt> examine_window(const Run& target, StepIndex index) {
+  Store& store = target.store();
+  const std::string folder = layout::step_folder(target.id(), index);
+  const Result<std::optional<Manifest>> manifest = read_manifest(store, target.declaration(), index);
+  if (!manifest || !*manifest) return manifest ? Result<WindowReceipt>() : fail(manifest.error());
+  const Result<std::vector<StoreEntry>> files = store.list(folder);
+  if (!files) return fail(files.error());
+  const Result<bool> is_sound =
+      has_all_files(**manifest, *files) ? true : is_deleted(store, target.info(), **manifest);
+  if (!is_sound) return fail(is_sound.error());
+  if (!*is_sound) return fail(Code::kCorrupt, "the store has lost a file of {}", folder);
+  WindowReceipt receipt;
+  auto& results = receipt.results.emplace();
+  const WholeStep& whole = *(*manifest)->whole;
+  for (const WholeField& field : whole.fields) {
+    if (!whole.forms[field.form].is_static) results.emplace(field.name, field.level);
+  }
+  return receipt;
+}
+
+// Nothing unless it is published. One in which no step counts takes its turn like any other, and is then
+// deleted.
+Result<std::optional<WindowReceipt>> settle_window(Store& store, const Run& target, StepIndex index) {
+  const Result<bool> published = tidy_if_published(store, {target.id(), index});
+  if (!published) return fail(published.error());
+  if (!*published) return std::nullopt;
+  Result<WindowReceipt> receipt = examine_window(target, index);
+  if (!receipt || (receipt->results && !receipt->results->empty())) return receipt;
+  return first_unneeded(target.store(), target.declaration())
+      .and_then([&](StepIndex first) {
+        const StepRange step{std::max(first, index), index + 1};
+        return remove_published(target, {&step, 1}, false);
+      })
+      .and_then([&](const Removed& /*empty*/) { return receipt; });
+}
+
 // The first `least` of its windows are known to be published.
 Result<> close_windows(Store& store, const Run& source, const Run& target, StepIndex least) {
   Result<bool> is_finished = has_file(source.store(), layout::finished(source.id()));
@@ -149,50 +186,27 @@ Result<> Series::check_is_there() const {
   return progress_.target && !target_ && progress_.was_open ? fail(absence()) : Result<>();
 }
 
-// What a published window shows of itself now.
-Result<WindowReceipt> Series::examine(uint64_t window) {
-  if (!target_ || window < first_) return {};
-  Store& store = target_->store();
-  const std::string folder = layout::step_folder(target_->id(), window - first_);
-  const Result<std::optional<Manifest>> manifest =
-      read_manifest(store, target_->declaration(), window - first_);
-  if (!manifest || !*manifest) return manifest ? Result<WindowReceipt>() : fail(manifest.error());
-  const Result<std::vector<StoreEntry>> files = store.list(folder);
-  if (!files) return fail(files.error());
-  const Result<bool> is_sound =
-      has_all_files(**manifest, *files) ? true : is_deleted(store, target_->info(), **manifest);
-  if (!is_sound) return fail(is_sound.error());
-  if (!*is_sound) return fail(Code::kCorrupt, "the store has lost a file of {}", folder);
-  WindowReceipt receipt;
-  auto& results = receipt.results.emplace();
-  const WholeStep& whole = *(*manifest)->whole;
-  for (const WholeField& field : whole.fields) {
-    if (!whole.forms[field.form].is_static) results.emplace(field.name, field.level);
-  }
-  return receipt;
+Result<WindowReceipt> Series::examine(uint64_t window) const {
+  return target_ && window >= first_ ? examine_window(*target_, window - first_) : WindowReceipt();
 }
 
-// A window in which no step counts takes its turn like any other, and is then deleted.
 Result<bool> Series::settle_if_published(uint64_t window) {
-  const Result<std::optional<WindowReceipt>> known =
-      read_receipt(source_.store(), source_.id(), length_, window);
-  if (!known || *known || !target_) return known.map([](const auto& receipt) { return receipt.has_value(); });
-  const StepRange step{window - first_, window - first_ + 1};
-  Result<bool> published = tidy_if_published(store_, {target_->id(), step.from});
-  if (!published || !*published) return published;
-  const Result<WindowReceipt> receipt = examine(window);
+  Result<std::optional<WindowReceipt>> receipt = read_receipt(source_.store(), source_.id(), length_, window);
+  if (receipt && *receipt) return true;
+  if (receipt && target_) receipt = settle_window(store_, *target_, window - first_);
+  for (const WindowsHome& home : homes_) {
+    if (!receipt || *receipt || home.source == source_.id() || !home.begun || home.begun->first != window)
+      continue;
+    receipt = settle_deeds_of_run(store_, home.target)
+                  .and_then([&](const auto& /*deeds*/) { return find_run(store_, home.target); })
+                  .and_then([&](const std::optional<RunInfo>& former) {
+                    return former ? settle_window(store_, borrow_run(store_, *former), home.begun->second)
+                                  : std::nullopt;
+                  });
+  }
   if (!receipt) return fail(receipt.error());
-  const Result<StepIndex> unneeded = receipt->results && !receipt->results->empty()
-                                         ? step.to
-                                         : first_unneeded(target_->store(), target_->declaration());
-  return unneeded
-      .and_then([&](StepIndex first) {
-        return first <= step.from ? remove_published(*target_, {&step, 1}, false) : Removed();
-      })
-      .and_then([&](const Removed& /*empty*/) {
-        return write_receipt(source_.store(), source_.id(), length_, window, *receipt);
-      })
-      .map([] { return true; });
+  if (!*receipt) return false;
+  return write_receipt(source_.store(), source_.id(), length_, window, **receipt).map([] { return true; });
 }
 
 // A run that has got an earlier name back may have had windows under another meanwhile.
@@ -206,7 +220,10 @@ Result<WindowPlan> Series::plan(StepIndex end) const {
                 "{} lacks the windows that the run got under another name. Give it that name again",
                 to_string(name.target));
   }
-  return plan_window(source_, name, end, length_);
+  return plan_window(source_, name, end, length_).and_then([&](WindowPlan&& plan) {
+    const WindowsHome home{name.source, name.target, std::pair(progress_.next, name.index)};
+    return note_windows_home(source_.store(), length_, home).map([&] { return std::move(plan); });
+  });
 }
 
 Result<std::optional<WindowPlan>> Series::plan_next(StepIndex published, bool are_all) {

@@ -39,7 +39,7 @@ class Series {
   Result<> take_target(const RunInfo& info);
   Result<> take_up_from_note();
   [[nodiscard]] Error absence() const;
-  Result<WindowReceipt> examine(uint64_t window);
+  [[nodiscard]] Result<WindowReceipt> examine(uint64_t window) const;
   [[nodiscard]] Result<WindowPlan> plan(StepIndex end) const;
   Result<bool> settle_if_published(uint64_t window);
 

@@ -1,7 +1,7 @@
 #include "helper/upkeep/share.hpp"
 
 #include "common/format/layout.hpp"
-#include "common/store/run_files.hpp"
+#include "common/store/run_folder.hpp"
 #include "helper/node/tidy.hpp"
 #include "helper/upkeep/accumulator.hpp"
 #include "helper/upkeep/cover.hpp"
@@ -205,12 +205,8 @@ Result<std::string> put_window_file(Store& store, const WindowName& window, cons
   const Digest digest = digest_of(std::as_bytes(std::span(pieces)));
   const std::string name = fmt::format("{:016x}{:016x}{}", digest.high, digest.low, suffix);
   const StepName step{window.target, window.index};
-  return is_in_store(store, step.run)
-      .and_then([&](bool is_there) {
-        return is_there ? store.put_leaving(layout::step_file(step.run, step.step, name), contents,
-                                            window.leaves_free)
-                        : fail(removed_error(step.run));
-      })
+  return RunFolder(store, step.run)
+      .put_leaving(layout::step_file(step.run, step.step, name), contents, window.leaves_free)
       .and_then([&] { return tidy_if_published(store, step); })
       .and_then([&](bool published) { return published ? Result<>() : tidy_if_deleted(store, step); })
       .map([&] { return name; });

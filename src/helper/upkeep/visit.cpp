@@ -30,9 +30,23 @@ Result<> Visit::open_run() {
   note_ = std::move(*note);
   report_.run = to_string(note_.run);
   Result<RunInfo> info = read_run_info(store_, note_.run);
-  if (!info && info.error().code == Code::kNotFound)
-    return store_.remove(key_).map([&] { report_.is_over = true; });
+  if (!info && info.error().code == Code::kNotFound) return let_go();
   return info.map([&](const RunInfo& found) { run_ = borrow_run(store_, found); });
+}
+
+// Its folder has all that a later note needs. If it has only been renamed, it gets that at once.
+Result<> Visit::let_go() {
+  const Result<std::vector<RunInfo>> others = list_runs(store_, note_.run.name);
+  if (!others && !is_damage(others.error())) return fail(others.error());
+  Result<> done;
+  for (const RunInfo& other : others.value_or(std::vector<RunInfo>())) {
+    const RunId& id = other.declaration.id;
+    if (id == note_.run) return fail(Code::kUnavailable, "its folder was away a moment ago");
+    if (done && id.uid == note_.run.uid) done = enlist_for_upkeep(store_, id);
+  }
+  return done.and_then([&] { return settle_deeds_of_run(store_, note_.run); })
+      .and_then([&](const auto& /*deeds*/) { return store_.remove(key_); })
+      .map([&] { report_.is_over = true; });
 }
 
 Result<> Visit::scan() {

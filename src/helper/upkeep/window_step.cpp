@@ -7,7 +7,7 @@
 #include "common/format/narrowing.hpp"
 #include "common/format/step_index.hpp"
 #include "common/store/lasting_attributes.hpp"
-#include "common/store/run_files.hpp"
+#include "common/store/run_folder.hpp"
 #include "common/store/step_numbers.hpp"
 #include "helper/publish/draft.hpp"
 #include "helper/upkeep/outputs.hpp"
@@ -163,8 +163,9 @@ Result<bool> publish_window(Store& store, const WindowPlan& plan, WindowResult r
                         plan.owner,
                         {step, step + 1},
                         std::string(encode_manifest(manifest).text())};
+        RunFolder folder(store, run);
         return do_if(store, deed,
-                     [&] { return has_file(store, layout::closed(run)).map(std::logical_not()); });
+                     [&] { return has_file(folder, layout::closed(run)).map(std::logical_not()); });
       })
       .map([](const std::optional<Removed>& done) { return done.has_value(); });
 }

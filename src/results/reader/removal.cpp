@@ -3,7 +3,6 @@
 #include "common/format/layout.hpp"
 #include "common/store/ballast.hpp"
 #include "common/store/keys.hpp"
-#include "common/store/run_files.hpp"
 #include "common/store/step_digests.hpp"
 #include "common/store/window_receipts.hpp"
 #include "results/reader/published.hpp"
@@ -195,9 +194,6 @@ Result<Removed> remove_published(const Run& run, std::span<const StepRange> step
   if (each.empty()) return removed;
   const Result<ManifestSizes> sizes = probe_manifests(run, each);
   if (!sizes) return fail(sizes.error());
-  // The caller may have opened the run long ago, and a namesake's steps must stay.
-  const Result<bool> is_there = is_in_store(run.store(), run.id());
-  if (!is_there || !*is_there) return fail(is_there ? removed_error(run.id()) : is_there.error());
   Result<> done = write_tombstones(run, steps, *sizes, Resends::kAreAnswered);
   if (!done && are_oldest && done.error().code == Code::kNoSpace) {
     return list_steps(run.store(), run.info())

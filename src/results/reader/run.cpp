@@ -6,6 +6,7 @@
 #include "common/base/fork_lock.hpp"
 #include "common/format/layout.hpp"
 #include "common/store/claims.hpp"
+#include "common/store/window_receipts.hpp"
 
 namespace tp {
 namespace {
@@ -33,6 +34,15 @@ std::shared_ptr<RunFolder> folder_in(std::shared_ptr<Store> store, const RunId& 
   };
   const auto both = std::make_shared<Both>(std::move(store), run);
   return {both, &both->folder};
+}
+
+Result<RunState> state_of_unclosed(Store& store, const RunId& run) {
+  const Result<StoredSnapshot> newest = read_newest_snapshot(store, run);
+  if (!newest) return fail(newest.error());
+  if (newest->generation == 0) return RunState::kOpen;
+  return currency_of(store, run, *newest).map([](Currency currency) {
+    return currency == Currency::kCurrent ? RunState::kIdle : RunState::kOpen;
+  });
 }
 
 }  // namespace
@@ -175,11 +185,17 @@ Result<RunState> Run::state() const {
       return finished ? RunState::kFinished : RunState::kClosed;
     });
   }
-  const Result<StoredSnapshot> newest = read_newest_snapshot(*store_, id());
-  if (!newest) return fail(newest.error());
-  if (newest->generation == 0) return RunState::kOpen;
-  return currency_of(*store_, id(), *newest).map([](Currency currency) {
-    return currency == Currency::kCurrent ? RunState::kIdle : RunState::kOpen;
+  if (!is_name_of_windows(id().name) || !declaration().attributes.contains(kFirstWindowAttribute))
+    return state_of_unclosed(*store_, id());
+  // Windows have no ledger. Once their source is closed, the last one is due.
+  Store& store = store_->whole_store();
+  const Result<std::optional<RunId>> source = find_source_of_windows(store, id());
+  if (!source && source.error().code == Code::kDenied)
+    return RunState::kOpen;  // Only the windows are shared.
+  if (!source) return fail(source.error());
+  if (!*source) return RunState::kIdle;
+  return has_file(store, layout::closed(**source)).and_then([&](bool is_closed) {
+    return is_closed ? RunState::kOpen : state_of_unclosed(store, **source);
   });
 }
 
