@@ -16,12 +16,12 @@ size_t Engine::CurrentStep() const {
 }
 
 // An IO may have several files open. Ours is the one whose calls arrive here.
-Opening Engine::opening() const {
+adios2::Engine Engine::handle() const {
   for (const adios2::Engine& engine : engines_of(m_IO)) {
     if (engine.Type() != "Plugin") continue;
     last_asked = nullptr;
     engine.CurrentStep();
-    if (last_asked == this) return opening_of(engine);
+    if (last_asked == this) return engine;
   }
   refuse("the engine is not among those of IO {}", quoted_text(m_IO.Name()));
 }

@@ -15,7 +15,8 @@ class Engine : public adios2::plugin::PluginEngineInterface {
 
  protected:
   // Known only once IO::Open has returned.
-  [[nodiscard]] Opening opening() const;
+  [[nodiscard]] adios2::Engine handle() const;
+  [[nodiscard]] Opening opening() const { return opening_of(handle()); }
 
   [[nodiscard]] Dims reordered(Dims axes) const { return in_order(std::move(axes), is_column_major_); }
 

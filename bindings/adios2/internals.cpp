@@ -1,5 +1,8 @@
 #include "internals.hpp"
 
+#include <dlfcn.h>
+#include <link.h>
+
 #include <unordered_map>
 
 #include "types.hpp"
@@ -41,7 +44,7 @@ struct CoreIo {
 };
 
 struct CoreEngine {
-  void* virtual_functions;
+  void* const* virtual_functions;
   std::string type;
   void* io;
   std::string name;
@@ -75,6 +78,30 @@ void require_layout(bool matches) {
     refuse("the engine was built for another ADIOS2: build it against the one that this program uses");
 }
 
+bool is_function(const void* address, std::string_view name) {
+  Dl_info found{};
+  return dladdr(address, &found) != 0 && found.dli_sname != nullptr &&
+         std::string_view(found.dli_sname).find(name) != std::string_view::npos;
+}
+
+// A copy of the virtual functions of ADIOS2's PluginEngine. It is never freed, as engines may outlast
+// statics.
+void* const* with_data_writes(void* const* functions) {
+  constexpr size_t kPerformPuts = 6;
+  constexpr size_t kPerformDataWrite = 8;
+  Dl_info table{};
+  void* symbol = nullptr;
+  require_layout(dladdr1(functions, &table, &symbol, RTLD_DL_SYMENT) != 0 && symbol != nullptr &&
+                 is_function(functions[kPerformPuts], "PerformPuts"));
+  void* const* const first = static_cast<void**>(table.dli_saddr);
+  const size_t count = static_cast<const ElfW(Sym)*>(symbol)->st_size / sizeof(void*);
+  void** const copy = new void*[count];
+  std::copy_n(first, count, copy);
+  void** const patched = copy + (functions - first);
+  patched[kPerformDataWrite] = patched[kPerformPuts];
+  return patched;
+}
+
 }  // namespace
 
 bool is_column_major(adios2::IO io) {
@@ -99,6 +126,12 @@ Opening opening_of(adios2::Engine engine) {
   const CoreEngine& core = *std::bit_cast<const CoreEngine*>(engine);
   require_layout(core.name.size() == engine.Name().size() && core.mode == engine.OpenMode());
   return {engine.Name(), core.communicator.Rank(), core.communicator.Size()};
+}
+
+void forward_data_writes(adios2::Engine engine) {
+  CoreEngine& core = *std::bit_cast<CoreEngine*>(engine);
+  static void* const* const functions = with_data_writes(core.virtual_functions);
+  core.virtual_functions = functions;
 }
 
 void VariableSource::adopt(adios2::core::VariableBase& variable, const adios2::Dims& count) {

@@ -20,6 +20,9 @@ struct Opening {
 
 std::vector<adios2::Engine> engines_of(adios2::IO io);
 Opening opening_of(adios2::Engine engine);
+// ADIOS2 drops a plug-in's PerformDataWrite, after which the program may reuse or free its deferred arrays.
+// This makes that call a PerformPuts, for one engine.
+void forward_data_writes(adios2::Engine engine);
 
 template <class T>
 adios2::core::VariableBase& core_of(adios2::Variable<T> variable) {

@@ -29,6 +29,16 @@ size_t choice_in(const std::string& key, const std::string& text, std::initializ
   return found - words.begin();
 }
 
+// Nothing unless the pattern matches. The variable's own name fits best, and then the longest pattern.
+std::optional<size_t> fit_of(const std::string& pattern, const std::string& variable) {
+  const auto spells = [](char given, char own) {
+    return given == (own == ',' || own == ';' || own == ' ' ? '?' : own);
+  };
+  if (std::ranges::equal(pattern, variable, spells)) return SIZE_MAX;
+  if (pattern.empty() || fnmatch(pattern.c_str(), variable.c_str(), 0) == 0) return pattern.size();
+  return std::nullopt;
+}
+
 }  // namespace
 
 Settings::Settings(const std::map<std::string, std::string>& parameters) {
@@ -54,6 +64,7 @@ Settings::Settings(const std::map<std::string, std::string>& parameters) {
     if (same_word(key, "Finish"))
       finishes = choice_in(key, text, {"true", "false", "on", "off", "yes", "no"}) % 2 == 0;
     if (same_word(key, "AppendAfterSteps")) append_after = number_in<int64_t>(key, text, -1);
+    if (same_word(key, "AppendAtStep")) first_step = number_in<int64_t>(key, text, 0);
     if (same_word(key, "OpenTimeoutSecs")) open_timeout_s = number_in(key, text, 0.0);
     if (same_word(key, "Codec"))
       codec = static_cast<tidepool_codec>(choice_in(key, text, {"fast", "small", "best"}));
@@ -62,7 +73,6 @@ Settings::Settings(const std::map<std::string, std::string>& parameters) {
     if (same_word(key, "PointwiseError")) add_bounds(key, text, &tidepool::Field::pointwise_error);
   }
   if (pool.empty()) refuse("the engine needs the parameter Pool, with the path of a pool file");
-  std::ranges::stable_sort(bounds, std::greater<>(), [](const Bound& bound) { return bound.pattern.size(); });
 }
 
 std::string Settings::simulation(const std::string& path) const {
@@ -73,11 +83,20 @@ std::string Settings::simulation(const std::string& path) const {
 }
 
 bool Settings::set_bound(const std::string& variable, tidepool::Field& field) const {
-  const auto found = std::ranges::find_if(bounds, [&](const Bound& bound) {
-    return bound.pattern.empty() || fnmatch(bound.pattern.c_str(), variable.c_str(), 0) == 0;
-  });
-  if (found != bounds.end()) field.*found->kind = found->error;
-  return found != bounds.end();
+  std::map<size_t, std::vector<const Bound*>> by_fit;
+  for (const Bound& bound : bounds) {
+    if (const std::optional<size_t> fit = fit_of(bound.pattern, variable)) by_fit[*fit].push_back(&bound);
+  }
+  if (by_fit.empty()) return false;
+  const std::vector<const Bound*>& best = by_fit.rbegin()->second;
+  const Bound& tightest = *std::ranges::min(best, {}, &Bound::error);
+  for (const Bound* other : best) {
+    if (other->kind == tightest.kind || tightest.error == 0) continue;
+    refuse("variable {} has bounds of two kinds, from {} and {}: give it one by name", quoted_text(variable),
+           quoted_text(tightest.pattern), quoted_text(other->pattern));
+  }
+  field.*tightest.kind = tightest.error;
+  return true;
 }
 
 }  // namespace tp::adios

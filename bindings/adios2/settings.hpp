@@ -28,9 +28,10 @@ struct Settings {
   std::optional<std::string> run;
   bool finishes = true;
   int64_t append_after = -1;
+  std::optional<int64_t> first_step;  // Of a run that appends.
   double open_timeout_s = 0;
   tidepool_codec codec = TIDEPOOL_CODEC_FAST;
-  std::vector<Bound> bounds;  // The longest pattern first.
+  std::vector<Bound> bounds;
 };
 
 }  // namespace tp::adios

@@ -70,11 +70,13 @@ class Writer final : public Engine {
     try {
       PerformPuts();
       put_attributes();
+      step_->submit();
     } catch (...) {
+      sent_ = {};  // The next step gives them all again.
       std::exchange(step_, std::nullopt)->abandon();
       throw;
     }
-    std::exchange(step_, std::nullopt)->submit();
+    step_.reset();
   }
 
   size_t Steps() const override { return output_ ? output_->next_step() - (step_ ? 1 : 0) : 0; }
@@ -109,6 +111,7 @@ class Writer final : public Engine {
     if (is_closed_) refuse("the engine has been closed");
     if (!output_) {
       const Opening opened = opening();
+      forward_data_writes(handle());
       output_ = std::make_unique<Output>(settings_, opened, m_OpenMode == adios2::Mode::Append);
       rank_ = opened.rank;
     }

@@ -221,3 +221,56 @@ with adios2.Stream(io, "late", "r") as file:
         write(second, 2)
         second.finish(2)
     assert reader.result().stdout.split() == ["0", "1", "2"]
+
+
+def test_appending_keeps_what_another_program_has_appended_meanwhile(site):
+    site.use_pool()
+    other = "import adios2, numpy as np; adios = adios2.Adios('adios2.xml'); io = adios.declare_io('output')"
+    other += WRITE + "io.set_parameter('Run', 'other'); write('turns.bp', 'a', 2, 3)"
+    site.python(WRITE + f"""
+import subprocess, sys
+write("turns.bp", "w", 0, 1)
+subprocess.run([sys.executable, "-c", {other!r}], check=True)
+write("turns.bp", "a", 4)
+""")
+    assert values_in(site, "turns", 4) == [0, 1, 2, 3, 4]
+
+
+def test_appending_keeps_all_steps_if_there_are_fewer_than_it_is_told_to_keep(site):
+    site.use_pool(AppendAfterSteps=100)
+    for value in range(3):
+        site.python(WRITE + f"write('few.bp', 'a', {value})")
+    assert values_in(site, "few", 2) == [0, 1, 2]
+    site.use_pool(AppendAtStep=2)
+    site.python(WRITE + "write('few.bp', 'a', 7); write('few.bp', 'a', 8)")
+    assert values_in(site, "few", 3) == [0, 1, 7, 8]
+
+
+def test_a_deferred_array_is_read_at_a_data_write(site):
+    site.use_pool()
+    site.python("""
+io, Mode = io.impl, adios2.bindings.Mode
+file, buffer = io.Open("reused.bp", Mode.Write), np.zeros(1 << 19)
+file.BeginStep()
+for value, name in enumerate("abc", 1):
+    file.Put(io.DefineVariable(name, buffer, [buffer.size], [0], [buffer.size], True), buffer, Mode.Deferred)
+    buffer[:] = value
+    file.PerformDataWrite()
+file.Close()
+""")
+    step = published(site.pool, "reused", 0)
+    assert [set(step[name][...]) for name in "abc"] == [{1}, {2}, {3}]
+
+
+def test_a_name_beats_a_pattern_and_of_equal_patterns_the_tighter_wins(site):
+    script = """
+with adios2.Stream(io, "named.bp", "w") as file:
+    for name in "T", "ux", "uy", "vy", "w[0]":
+        file.write(name, np.ones(4), [4], [0], [4])
+"""
+    site.use_pool(AbsError="*:1 *T*:2 T:0 u*:3 ux:5 *y:4 v*:6 w[0]:7")
+    site.python(script)
+    assert {name: field.info.error for name, field in published(site.pool, "named", 0).items()} == {
+        "adios2": 0, "T": 0, "ux": 5, "uy": 3, "vy": 4, "w[0]": 7}
+    site.use_pool(AbsError="u*:3", RelError="*y:0.1")
+    assert '"uy" has bounds of two kinds' in site.python(script, check=False).stderr
