@@ -191,6 +191,16 @@ class _Field(xarray.Variable):
         return xarray.Variable(self.dims, self._data, self.attrs, self.encoding).chunk(*args, **options)
 
 
+class _Times(xarray.Variable):
+    """The steps' times stay in memory. They get no index, since xarray cannot align or swap a dimension that
+    has two."""
+
+    __slots__ = ()
+
+    def chunk(self, *args: Any, **options: Any) -> Any:
+        return self.to_base_variable()
+
+
 def _decode(dataset: xarray.Dataset, **options: Any) -> xarray.Dataset:
     """Applies the CF conventions, except to units that only look like a date's."""
     labels = list(dataset.coords)
@@ -322,6 +332,8 @@ class TidepoolBackend(BackendEntrypoint):
         time = layout["names"]["time"]
         if decode_times is None:
             dataset = _with_dates(dataset, time, layout["time"]["cf_units"], decoding.get("use_cftime"))
-        if layout["time"]["indexed"] and time in dataset.coords:
-            dataset = dataset.set_xindex(time)
+        if time in dataset.coords:
+            times = dataset[time].variable
+            dataset = dataset.assign_coords(
+                {time: _Times(times.dims, times.values, times.attrs, times.encoding)})
         return _prepare_for_netcdf(dataset, layout["names"]["step"])

@@ -42,7 +42,6 @@ Json describe(const Dataset& dataset) {
     for (const double value : track.values) json["values"].push_back(json_number(value));
   }
   const FieldSpec time = dataset.time_scale.as_field();
-  const bool is_whole = !dataset.steps.empty() && dataset.steps.back().run.declaration().writers > 0;
   const Json names{{"step", dataset.step_name}, {"time", dataset.time_name}, {"cycle", dataset.cycle_name}};
   return {{"name", dataset.name},
           {"attributes", describe(dataset.attributes)},
@@ -52,8 +51,7 @@ Json describe(const Dataset& dataset) {
            {{"units", time.units},
             {"attributes", describe(time.attributes)},
             {"undated", is_undated(time)},
-            {"cf_units", cf_units(time)},
-            {"indexed", dataset.times_rise() && (is_whole || !time.units.empty())}}},
+            {"cf_units", cf_units(time)}}},
           {"axes", axes},
           {"tracks", tracks},
           {"fields_left_out", dataset.left_out},
