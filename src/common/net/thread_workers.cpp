@@ -16,7 +16,7 @@ constexpr Duration kSpareCorePoll = 200ms;
 // many threads would together outweigh those that are waited for, whatever their priority.
 std::shared_ptr<void> take_spare_core() {
   static std::atomic<unsigned> taken = 0;
-  const bool is_free = taken++ < usable_cores();
+  const bool is_free = taken++ < usable_cores() && has_cpu_to_spare();
   const std::shared_ptr<void> core(&taken, [](void* /*count*/) { --taken; });
   return is_free ? core : nullptr;
 }

@@ -47,6 +47,7 @@ constexpr Duration kStagedLasts = 2s;  // A commit does not ask whether the hold
 
 // A shared uplink's signs of life. A rank leaves it after kMostLate without one.
 constexpr Duration kBeat = 200ms;
+constexpr size_t kRanksOfABeat = 256;  // More take turns.
 
 inline Duration pause_after(uint32_t failures) {
   return std::min<Duration>(kRetryPause * failures, kMostLate);

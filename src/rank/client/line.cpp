@@ -16,6 +16,7 @@ void Line::listen_to(Rpc& rpc) {
                     [this](const Shrink& shrink, const Caller& /*caller*/) { on_shrink(shrink); });
   rpc.serve<Beat>(Access::kAnyKey, [this, &rpc](const Beat& beat, const Caller& caller) {
     if (beat.wants_answer) rpc.tell(caller.link(), Awake{});
+    if (&rpc == shared_rpc_.get()) beats_every_ = beat.every;
     on_beat(beat);
   });
 }
@@ -39,6 +40,7 @@ Line::End Line::connect() {
     shared_->start();
     shared_link_ = shared_rpc_->open(shared_->address);
     attached_.clear();
+    beats_every_ = 1;
     has_answered_ = false;
   }
   return is_private ? End{&private_->rpc, private_->link} : End{shared_rpc_.get(), shared_link_};
@@ -61,31 +63,38 @@ std::shared_ptr<void> Line::watched_call() {
   return calls_;
 }
 
+Instant Line::silent_since() const {
+  return std::max(loop_.now() - shared_rpc_->silence(shared_link_), waits_since_);
+}
+
 // How much longer the shared uplink may be silent.
 Duration Line::patience_left() const {
   const Duration limit = is_first_link_ && !has_answered_ ? kIdleTime : kMostLate;  // It may be starting.
   if (calls_.use_count() == 1 || !shared_rpc_->is_open(shared_link_)) return limit;
-  return limit - std::min(shared_rpc_->silence(shared_link_), loop_.now() - waits_since_);
+  return limit - (loop_.now() - std::max(silent_since(), excused_));
 }
 
-// An uplink for each rank would leave a starved machine even less. So while the uplink waits for a core, its
-// silence counts in the CPU time that it has had since `first` look.
-bool Line::is_only_starved(std::optional<RunnableProcess>& first) const {
-  const std::optional<RunnableProcess> now = shared_->if_runnable(first ? first->id : 0);
-  if (!first) first = now;
-  return now && now->cpu_time - first->cpu_time < kBeat;
+// An uplink for each rank would leave a crowded machine even less. So an uplink may be silent until this
+// rank's turn has passed. And while it waits for a core, its silence counts in its CPU time, from
+// `first_look` on.
+bool Line::is_only_busy(std::optional<Duration>& first_look) const {
+  const ProcessState uplink = shared_->look(has_answered_);
+  if (beats_every_ > 1 && !uplink.is_stopped && loop_.now() - silent_since() < beats_every_ * kMostLate)
+    return true;
+  if (!first_look) first_look = uplink.cpu_time;
+  return uplink.is_runnable && uplink.cpu_time - *first_look < kBeat;
 }
 
 // It looks twice, so a rank that was itself held up does not blame the uplink.
 Task<> Line::watch() {
-  std::optional<RunnableProcess> first_look;  // In this silence.
+  std::optional<Duration> first_look;  // In this silence.
   for (Duration left = kMostLate - kLongestHold; left > 0ms;) {
     co_await sleep(loop_, left);
     if (patience_left() <= kLongestHold) co_await sleep(loop_, kLongestHold);
     if (patience_left() > 0ms) {
       first_look.reset();
-    } else if (is_only_starved(first_look)) {
-      waits_since_ = loop_.now();
+    } else if (is_only_busy(first_look)) {
+      excused_ = loop_.now();
     } else {
       first_look.reset();
       has_answered_ = false;

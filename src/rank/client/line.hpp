@@ -72,8 +72,9 @@ class Line {
   End connect();
   void listen_to(Rpc& rpc);
   std::shared_ptr<void> watched_call();
+  [[nodiscard]] Instant silent_since() const;
   [[nodiscard]] Duration patience_left() const;
-  [[nodiscard]] bool is_only_starved(std::optional<RunnableProcess>& first) const;
+  [[nodiscard]] bool is_only_busy(std::optional<Duration>& first_look) const;
   Task<> watch();
 
   Loop& loop_;
@@ -90,6 +91,8 @@ class Line {
   std::shared_ptr<bool> calls_ =
       std::make_shared<bool>();  // Each that waits on the shared link holds a copy.
   Instant waits_since_;
+  Instant excused_;  // The uplink's silence.
+  uint32_t beats_every_ = 1;
   bool watching_ = false;
   Scope scope_;
 };

@@ -7,19 +7,20 @@
 
 namespace tp {
 
-// How a rank reaches the uplink that it shares with the other ranks of its job on its machine.
-// A process that has a core, or waits only for one.
-struct RunnableProcess {
-  int id = 0;
+// As the kernel shows it.
+struct ProcessState {
+  bool is_runnable = false;  // It has a core, or waits only for one.
+  bool is_stopped = false;
   Duration cpu_time{0};
 };
 
+// How a rank reaches the uplink that it shares with the other ranks of its job on its machine.
 struct SharedUplink {
   Network* network = nullptr;  // The rank's own.
   Address address;
   std::function<void()> start;  // Unless it runs. Once this returns, a link to the address waits for it.
-  // The uplink, if it is that. It is sought at its address unless an id is given.
-  std::function<std::optional<RunnableProcess>(int id)> if_runnable = [](int) { return std::nullopt; };
+  // Until the uplink has started, its address may still be that of the rank which starts it.
+  std::function<ProcessState(bool has_started)> look = [](bool /*has_started*/) { return ProcessState(); };
 };
 
 }  // namespace tp

@@ -35,16 +35,14 @@ pid_t listener_at(const Address& address) {
   return listener;
 }
 
-std::optional<RunnableProcess> if_runnable(const Address& address, pid_t known) {
-  const pid_t id = known != 0 ? known : listener_at(address);
+ProcessState state_of(pid_t id) {
   std::string stat;
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", id)), stat);
   clockid_t clock = 0;
   timespec used{};
-  if (stat.find(") R ") == std::string::npos || ::clock_getcpuclockid(id, &clock) != 0 ||
-      ::clock_gettime(clock, &used) != 0)
-    return std::nullopt;
-  return RunnableProcess{id, used.tv_sec * 1s + used.tv_nsec * 1ns};
+  if (::clock_getcpuclockid(id, &clock) != 0 || ::clock_gettime(clock, &used) != 0) return {};
+  const auto is = [&stat](char state) { return stat.find(fmt::format(") {} ", state)) != std::string::npos; };
+  return {is('R'), is('T') || is('t'), used.tv_sec * 1s + used.tv_nsec * 1ns};
 }
 
 }  // namespace
@@ -75,9 +73,18 @@ RankLinks::RankLinks(EventLoop& loop, Workers& workers, const std::filesystem::p
       fmt::format("@tidepool-uplink-{}-{:.32}", kWireVersion, derive_pool_id(pool.credentials.key, detail));
   std::vector<std::string> command = sharing->command;
   command.push_back(path);
-  shared_ = {to_uplink_.get(), address,
-             [address, command, &workers] { start_unless_running(address, command, workers); },
-             std::bind_front(if_runnable, address)};
+  // Asking for it costs the uplink a connection, so that is done once for each link.
+  const auto id = std::make_shared<pid_t>(0);
+  const auto start = [address, command, &workers, id] {
+    *id = 0;
+    start_unless_running(address, command, workers);
+  };
+  const auto look = [address, id](bool has_started) {
+    if (!has_started) return state_of(listener_at(address));
+    if (*id == 0) *id = listener_at(address);
+    return state_of(*id);
+  };
+  shared_ = {to_uplink_.get(), address, start, look};
 }
 
 }  // namespace tp

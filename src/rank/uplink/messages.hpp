@@ -91,12 +91,13 @@ struct Commit {
   MSGPACK_DEFINE(step, block)
 };
 
-// To each rank that waits, every kBeat: the uplink lives, and this is why the rank's blocks are not staged.
+// To each rank that waits: the uplink lives, and this is why the rank's blocks are not staged.
 struct Beat {
   static constexpr uint16_t kType = 24;
   std::map<uint64_t, std::string> reasons;  // By ticket.
   bool wants_answer = false;
-  MSGPACK_DEFINE(reasons, wants_answer)
+  uint32_t every = 1;  // In a crowd, a rank's turn comes only once in so many times kBeat.
+  MSGPACK_DEFINE(reasons, wants_answer, every)
 };
 
 // That answer: the rank is not paused.

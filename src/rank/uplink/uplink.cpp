@@ -1,6 +1,6 @@
 #include "rank/uplink/uplink.hpp"
 
-#include "common/format/stripe.hpp"
+#include <bit>
 
 namespace tp {
 namespace {
@@ -63,7 +63,11 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
   serve<Join>(&Uplink::join);
   serve<Forward>(&Uplink::forward);
   to_ranks_.on_link_lost([this](LinkId link) {
-    for (const auto& [run, declaration] : ranks_[link].runs) arrivals_.remove_rank(run);
+    for (const auto& [run, last] : ranks_[link].last_steps) {
+      arrivals_.remove_rank(run);
+      last_steps_.at(run).remove_rank(last);
+      if (last_steps_.at(run).ranks() == 0) last_steps_.erase(run);
+    }
     ranks_.erase(link);
     room_.ring();
   });
@@ -87,8 +91,14 @@ Task<> Uplink::answer(Task<Result<Reply>> work, Caller caller) {
   caller.reply(reply);
 }
 
+Uplink::Rank& Uplink::rank_at(LinkId link) {
+  const auto [rank, is_new] = ranks_.try_emplace(link);
+  if (is_new) note_crowd(link);
+  return rank->second;
+}
+
 Uplink::Rank& Uplink::note_call(LinkId link) {
-  Rank& rank = ranks_[link];
+  Rank& rank = rank_at(link);
   if (!rank.waits()) rank.waits_since = loop_.now();
   called_.ring();
   return rank;
@@ -97,16 +107,20 @@ Uplink::Rank& Uplink::note_call(LinkId link) {
 void Uplink::on_attach(Attach request, const Caller& caller) {
   Result<Declaration> declaration = normalize(std::move(request.declaration));
   if (!declaration) return;
-  ranks_[caller.link()].recent.note_use(declaration->id);
-  DeclarationRef& run = ranks_[caller.link()].runs[declaration->id];
-  if (!run) arrivals_.add_rank(declaration->id);
-  run = std::make_shared<const Declaration>(std::move(*declaration));
-  pulses_.look();
+  const RunId id = declaration->id;
+  Rank& rank = rank_at(caller.link());
+  rank.recent.note_use(id);
+  rank.runs[id] = std::make_shared<const Declaration>(std::move(*declaration));
+  if (rank.last_steps.try_emplace(id).second) {
+    arrivals_.add_rank(id);
+    last_steps_[id].add_rank();
+  }
+  if (last_steps_.at(id).ranks() == 1) pulses_.look();
 }
 
 // If another uplink has kept the rank's runs so far, the pool has not heard of them for a while.
 void Uplink::on_keep(const Keep& request, const Caller& caller) {
-  RecentRuns& recent = ranks_[caller.link()].recent;
+  RecentRuns& recent = rank_at(caller.link()).recent;
   const std::vector<RunId> before = recent.runs();
   for (const RunId& run : request.runs) recent.note_use(run);
   if (!std::ranges::is_permutation(before, recent.runs())) run_taken_over_.ring();
@@ -120,15 +134,9 @@ Uplink::DeclarationRef Uplink::attached(LinkId link, const RunId& run) const {
   return declaration == rank->second.runs.end() ? nullptr : declaration->second;
 }
 
-// Ranks that are too few to fill a stripe would save less by it than its further sync costs.
 bool Uplink::lacks_a_rank(const RunId& run, StepIndex step) const {
-  const auto is_its = [&](const auto& item) { return item.second.runs.contains(run); };
-  if (std::cmp_less(std::ranges::count_if(ranks_, is_its), kMaxStripeRecords)) return false;
-  return std::ranges::any_of(ranks_, [&](const auto& item) {
-    const Rank& rank = item.second;
-    const auto last = rank.last_steps.find(run);
-    return last == rank.last_steps.end() ? is_its(item) : last->second < step;
-  });
+  const auto steps = last_steps_.find(run);
+  return steps != last_steps_.end() && steps->second.lacks_a_rank(step);
 }
 
 void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer& payload) {
@@ -139,8 +147,11 @@ void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer
   if (!fits) return caller.refuse(fits.error());
   Rank& rank = note_call(caller.link());
   rank.recent.note_use(run->id);
-  const auto [last, is_its_first] = rank.last_steps.try_emplace(run->id);
-  const bool begins_step = std::exchange(last->second, request.step.step) < request.step.step || is_its_first;
+  const LastSteps::Step last = std::exchange(rank.last_steps.at(run->id), request.step.step);
+  LastSteps& steps = last_steps_.at(run->id);
+  steps.remove_rank(last);
+  steps.add_rank(request.step.step);
+  const bool begins_step = last < request.step.step;
   Waitlist::Block block{
       .run = shape_of(*run),
       .step = request.step.step,
@@ -190,6 +201,7 @@ void Uplink::on_awake(const Awake& /*notice*/, const Caller& caller) {
 
 Task<> Uplink::stage(Submitted& submitted, uint64_t ticket) {
   const Result<Staged> staged = co_await place_and_prepare(submitted);
+  submitted.caller.expedite_next();  // Its commit must not queue behind other ranks' blocks.
   submitted.caller.reply(staged);
   // A task must not destroy its own scope.
   const auto forget = [](Uplink& uplink, LinkId link, uint64_t ticket) -> Task<> {
@@ -278,23 +290,54 @@ Task<> Uplink::pump() {
     co_await room_.until(waitlist_.next_pump());
     if (routes_.view().helpers.empty() && !by_age_.empty()) calls_.doubt_view();
     waitlist_.pump();
+    // Timers wait until all calls have been read, which takes long in a crowd. Ranks must not take that for a
+    // fault, and those whose calls are still unread wait too.
+    if (loop_.now() >= beat_overdue_) send_beats(true);
   }
 }
 
 Task<> Uplink::beat() {
-  for (bool any_waits = false;;) {
-    if (!std::exchange(any_waits, false)) co_await called_;
-    co_await sleep(loop_, kBeat);
-    for (const auto& [link, rank] : ranks_) {
-      if (!rank.waits()) continue;
-      any_waits = true;
-      if (loop_.now() - rank.waits_since < kBeat / 2) continue;  // Most calls end before the next.
-      Beat beat{.wants_answer = waitlist_.is_wary()};
-      for (const auto& [ticket, submitted] : rank.blocks) beat.reasons[ticket] = reason(submitted);
-      to_ranks_.tell(link, beat);
+  for (;;) {
+    beat_overdue_ = Instant::max();
+    co_await called_;
+    beat_overdue_ = loop_.now() + kBeat + kQueueSlack;
+    for (bool any_waits = true; any_waits;) {
+      co_await sleep(loop_, kBeat);
+      any_waits = std::ranges::any_of(ranks_, [](const auto& item) { return item.second.waits(); });
+      send_beats(false);
+      pulses_.look();
+      room_.ring();
     }
-    pulses_.look();
-    room_.ring();
+  }
+}
+
+void Uplink::send_beats(bool to_all) {
+  auto next = ranks_.upper_bound(last_beaten_);
+  for (size_t looked = 0, sent = 0; looked < ranks_.size() && sent < kRanksOfABeat; ++looked, ++next) {
+    if (next == ranks_.end()) next = ranks_.begin();
+    const auto& [link, rank] = *next;
+    // Most calls end before the next beat.
+    const bool is_new = beats_every_ == 1 && loop_.now() - rank.waits_since < kBeat / 2;
+    if (!to_all && (!rank.waits() || is_new)) continue;
+    send_beat(link, rank);
+    if (++sent == kRanksOfABeat) last_beaten_ = link;
+  }
+  beat_overdue_ = loop_.now() + kBeat + kQueueSlack;
+}
+
+void Uplink::send_beat(LinkId link, const Rank& rank) {
+  Beat beat{.wants_answer = rank.waits() && waitlist_.is_wary(), .every = beats_every_};
+  for (const auto& [ticket, submitted] : rank.blocks) beat.reasons[ticket] = reason(submitted);
+  to_ranks_.tell(link, beat);
+}
+
+// Ranks must know before a burst how seldom they will hear. In steps that double, telling all costs little.
+void Uplink::note_crowd(LinkId newcomer) {
+  if (ranks_.size() > beats_every_ * kRanksOfABeat) {
+    beats_every_ = std::bit_ceil((ranks_.size() + kRanksOfABeat - 1) / kRanksOfABeat);
+    for (const auto& [link, rank] : ranks_) send_beat(link, rank);
+  } else if (beats_every_ > 1) {
+    send_beat(newcomer, ranks_.at(newcomer));
   }
 }
 

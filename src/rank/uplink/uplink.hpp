@@ -5,6 +5,7 @@
 #include "rank/uplink/arrivals.hpp"
 #include "rank/uplink/batches.hpp"
 #include "rank/uplink/keep_open.hpp"
+#include "rank/uplink/last_steps.hpp"
 #include "rank/uplink/messages.hpp"
 #include "rank/uplink/opens.hpp"
 #include "rank/uplink/pulses.hpp"
@@ -37,8 +38,8 @@ class Uplink {
   };
   struct Rank {
     std::map<RunId, DeclarationRef> runs;
-    std::map<uint64_t, Submitted> blocks;   // By ticket.
-    std::map<RunId, StepIndex> last_steps;  // That it has submitted a block of.
+    std::map<uint64_t, Submitted> blocks;  // By ticket.
+    std::map<RunId, LastSteps::Step> last_steps;
     size_t other_calls = 0;
     RecentRuns recent;
     Instant waits_since;
@@ -58,6 +59,7 @@ class Uplink {
   template <class Reply>
   Task<> answer(Task<Result<Reply>> work, Caller caller);
 
+  Rank& rank_at(LinkId link);
   Rank& note_call(LinkId link);
   Task<> stage(Submitted& submitted, uint64_t ticket);
   Task<Result<Staged>> place_and_prepare(Submitted& submitted);
@@ -65,6 +67,9 @@ class Uplink {
   Task<Result<Joined>> join(Join request, LinkId link);
   Task<Result<std::string>> forward(Forward request, LinkId link);
   Task<> beat();
+  void send_beats(bool to_all);
+  void send_beat(LinkId link, const Rank& rank);
+  void note_crowd(LinkId newcomer);
   Task<> pump();
 
   [[nodiscard]] DeclarationRef attached(LinkId link, const RunId& run) const;
@@ -86,11 +91,15 @@ class Uplink {
   Placer placer_;
   Waitlist waitlist_;
   Arrivals arrivals_;
+  std::map<RunId, LastSteps> last_steps_;
   Batches<PrepareBlocks> prepares_;
   Batches<CommitBlocks> commits_;
   Bell room_{loop_};
   Bell called_{loop_};
   Bell run_taken_over_{loop_};
+  uint32_t beats_every_ = 1;
+  LinkId last_beaten_ = 0;
+  Instant beat_overdue_ = Instant::max();
   uint64_t last_serial_ = 0;
   std::map<std::tuple<RunId, Instant, uint64_t>, const Submitted*> by_age_;
   std::multiset<std::pair<RunId, Instant>> committing_;  // With the start of each block's wait.
