@@ -101,6 +101,9 @@ TEST(Counts, WhenEveryHelperIsSlowNoVoteIsAskedForTwice) {
   const Costs costs = pool.take_costs();
   // An open bug: see journal/commits-in-doubt-in-the-full-crowd.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(costs.of<PrepareBlocks>().requests, kMachines), "PrepareBlocks");
+  EXPECT_LE(costs.of<PrepareBlocks>().requests, 2 * kMachines);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(costs.of<CommitBlocks>().requests, kMachines), "CommitBlocks");
+  EXPECT_LE(costs.of<CommitBlocks>().requests, 2 * kMachines);
 }
 
 TEST(Counts, HelpersThatAreAskedForTheSameVotesDoNotOutbidEachOther) {

@@ -65,26 +65,10 @@ void mend_pool(Scene& scene) {
   for (size_t domain = 0; !scene.has_enough_domains(); ++domain) scene.cluster.add(domain);
 }
 
-// A helper whose disk has lost its copy may drain before it hears that it is a member.
-Task<> forget_members_that_left(Scene& scene) {
-  for (;;) {
-    co_await sleep(scene.loop, 10s);
-    for (const auto& [id, run] : scene.history.runs) {
-      const std::vector<Identity> members = run.entry.ledger.members;
-      for (const Identity& member : members) {
-        const ForgetHelper request{member.id};
-        if (scene.cluster.find(member.id)->state == Host::State::kDrained) co_await scene.ask(request);
-      }
-    }
-  }
-}
-
 Task<> play_round(Scene& scene, Aim& aim, Plot plot) {
   Ending ending(scene);
   co_await run_with_faults(scene, aim, ending, plot);
   mend_pool(scene);
-  Scope operators;
-  operators.spawn(forget_members_that_left(scene));
   co_await ending.every_send_ends(120s);
   co_await ending.drains_finish();
   if (scene.regime == Regime::kDoubleFault) co_await ending.destroyed_blocks_are_reported();

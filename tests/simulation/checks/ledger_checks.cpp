@@ -78,6 +78,10 @@ void LedgerChecks::on_released(const Site& site, Label label) {
 }
 
 void LedgerChecks::on_drained(const Host& host) {
+  for (const auto& [id, entry] : host.votes.image()) {
+    if (!entry.corrupt && entry.state != Disk::Entry::State::kUnsynced)
+      conduct_[{host.site.name, written_.at(entry.label).part.epoch.id}].knew_at_drain = true;
+  }
   for (const auto& [id, run] : history_.runs) members_have_not_left(id);
   for (const Label label : host.votes.held()) {
     if (written_.at(label).part.life.head) epochs_.link_is_kept(host.site, written_.at(label).part, true);
@@ -217,16 +221,16 @@ void LedgerChecks::handover_keeps_decisions(const LedgerPart& start) {
   }
 }
 
-// A helper whose disk has lost its copy cannot know that it is a member.
+// A helper whose disk has lost every entry of its copy cannot know that it is a member.
 void LedgerChecks::members_have_not_left(const RunId& run) {
   const Epoch& epoch = history_.runs.at(run).entry.ledger;
   for (const Identity& member : epoch.members) {
     const Host& host = *history_.cluster->find(member.id);
     const auto is_destroyed = [&](Label label) { return host.votes.has_destroyed(label); };
-    scheduler_.require(host.state != Host::State::kDrained ||
-                           std::ranges::any_of(conduct_[{member.id, epoch.id}].synced, is_destroyed),
-                       "members_have_not_left", "{} has drained, and is a member of {}", member.id,
-                       to_string(run));
+    const Conduct& conduct = conduct_[{member.id, epoch.id}];
+    const bool could_not_know = !conduct.knew_at_drain && std::ranges::any_of(conduct.synced, is_destroyed);
+    scheduler_.require(host.state != Host::State::kDrained || could_not_know, "members_have_not_left",
+                       "{} has drained, and is a member of {}", member.id, to_string(run));
   }
 }
 

@@ -25,6 +25,7 @@ class LedgerChecks final : public DiskObserver {
     std::map<Register, Ballot> copied;  // As it has told a driver before the seal.
     std::vector<Label> synced;
     std::vector<Label> installs;  // Of those.
+    bool knew_at_drain = false;   // Its disk then had a readable entry.
   };
   struct Written {
     LedgerPart part;
