@@ -11,4 +11,4 @@
 **Cost.** Sends are busy from 58% to 77% of `--staging-limit`, not from 87.5%.
 
 **What is left.** The reserve is for one loss, or a few in a large pool. After that, or after the loss of a large domain, repair needs new helpers or the store.
-Helpers that share a disk all count the same free bytes as their reserve. By the rule, sixteen leave about three sevenths of what one holds, so even one loss can fill the disk. A unit test that is expected to fail shows that.
+Helpers that share a disk all count the same free bytes as their reserve. By the rule, sixteen leave about three sevenths of what one holds, so even one loss can fill the disk. Both were [mended later](too-little-room-to-repair-stripes.md).

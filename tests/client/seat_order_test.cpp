@@ -24,9 +24,9 @@ class OneSeat : public testing::Test {
 };
 
 TEST_F(OneSeat, AnEndingWaitsForItsOwnParts) {
-  order.note_part(part(0, 9), staged);  // Of an attempt that was abandoned.
+  order.note_part(part(0, 9), staged, {});  // Of an attempt that was abandoned.
   EXPECT_TRUE(fails_with(order.record_to_stage(ending(0, 10)), Code::kUnavailable));
-  order.note_part(part(0, 10), staged);
+  order.note_part(part(0, 10), staged, {});
   const Record record = must(decode_record(join(must(order.record_to_stage(ending(0, 10))))));
   EXPECT_EQ(record.header.digest, ending(0, 10).digest);
   EXPECT_THAT(record.header.part->earlier.at(0).holders, testing::ElementsAre(5, 6));
@@ -34,8 +34,18 @@ TEST_F(OneSeat, AnEndingWaitsForItsOwnParts) {
 }
 
 TEST_F(OneSeat, AnEndingIsNotStagedIfAClosedRunRefusedItsPart) {
-  order.note_part(part(0, 10), {});
+  order.note_part(part(0, 10), {}, {});
   EXPECT_TRUE(fails_with(order.record_to_stage(ending(0, 10)), Code::kClosed));
+}
+
+TEST_F(OneSeat, AnEndingThatWasUnderWayAtARefusalNeverGetsItsTurn) {
+  order.begin_attempt(ending(2, 30));
+  order.note_refused(ending(0, 10), conflict);
+  order.note_place(0, {1, 5});
+  order.note_saved(ending(1, 10));
+  EXPECT_TRUE(fails_with(order.check_turn(ending(2, 30)), Code::kConflict));
+  order.begin_attempt(ending(2, 20));
+  must(order.check_turn(ending(2, 20)));
 }
 
 TEST_F(OneSeat, EndingsGoInTurnWithRisingNumbers) {
@@ -63,7 +73,7 @@ TEST_F(OneSeat, AConflictThatComesBeforeItsTurnStopsLaterOnesUntilItsStepIsSentA
   order.note_refused(ending(2, 30), conflict);
   order.note_saved(ending(1, 20));
   EXPECT_TRUE(fails_with(order.check_turn(ending(3, 40)), Code::kConflict, "other contents"));
-  order.note_attempt(ending(2, 30));
+  order.begin_attempt(ending(2, 30));
   EXPECT_TRUE(fails_with(order.check_turn(ending(3, 40)), Code::kUnavailable));
 }
 

@@ -189,6 +189,48 @@ TEST_P(Outage, SendersLeaveRoomForARepair) {
   for (const Slot slot : slots) EXPECT_EQ(pool.domains_with(slot).size(), 2);
 }
 
+// Each helper in turn has a stripe's first parity, and the next ones have the rest.
+void fill_with_stripes(HolderPool& pool, size_t helpers, uint32_t failures) {
+  for (size_t first = 0; !pool.holders[first].depot.full(); first = (first + 1) % helpers) {
+    std::vector<size_t> order(failures + records_of_a_stripe(helpers, failures));
+    for (size_t i = 0; i < order.size(); ++i) order[i] = (first + i) % helpers;
+    pool.save_stripe_on({order.begin() + failures, order.end()}, {order.begin(), order.begin() + failures},
+                        200'000);
+  }
+}
+
+TEST(FullStaging, HasRoomToRepairStripes) {
+  for (const auto& [helpers, failures] : {std::pair(4U, 1U), {7, 1}, {9, 1}, {5, 2}, {9, 2}}) {
+    HolderPool pool("");
+    for (size_t i = 0; i < helpers; ++i) pool.join(static_cast<char>('a' + i), 32 * kMiB);
+    for (Holder& holder : pool.holders) holder.disk.tells_footprint = true;
+    pool.set_failures(failures);
+    pool.break_store();
+    fill_with_stripes(pool, helpers, failures);
+    for (size_t lost = 0; lost < failures; ++lost) pool.destroy(2 * lost);
+    pool.wait(3 * HolderPool::kLease);
+    for (const size_t number : pool.running())
+      EXPECT_EQ(pool.holders[number].depot.bears(), failures)
+          << helpers << " helpers, with room for " << pool.holders[number].depot.holdings().disk_room();
+  }
+}
+
+TEST_P(Outage, ABadSectorIsRepairedBeforeTheNextLoss) {
+  for (const size_t lost : {1, 2, 3}) {
+    HolderPool pool("abcde");
+    begin(pool);
+    pool.save(0, 1);
+    pool.save(1, 0);
+    pool.save_stripe({0, 1}, 2);
+    pool.save_stripe({1, 3}, 0);
+    pool.wait(25s);
+    pool.holders[0].disk.corrupt(pool.world.scheduler.random, 1);
+    pool.wait(20s);
+    pool.destroy(lost);
+    EXPECT_THAT(pool.lost(), IsEmpty()) << lost;
+  }
+}
+
 TEST_P(Outage, RepairsAndDrainsUseAnotherDomain) {
   HolderPool pool("aaaabbbbcc");
   const Slot repaired = pool.save(0, 8);

@@ -47,6 +47,7 @@ Task<std::optional<SeatPlace>> SimulatedRank::find_step(Session::RunHandle run, 
     scheduler_.require(is_right, "seat_is_found", "{} hears of step {}: {}", site.name, errand.step,
                        place ? fmt::format("next is {}", place->next) : place.error().message);
     if (!is_right) co_return std::nullopt;
+    checks_.on_seat_found(process(), {plan_.run, place->next, errand.slot});
     if (place->sought) scheduler_.count("resend_found_its_number");
     co_return *place;
   }
@@ -56,7 +57,7 @@ Task<std::optional<SeatPlace>> SimulatedRank::find_step(Session::RunHandle run, 
 Task<> SimulatedRank::deliver_step(Session::RunHandle run, Errand errand, Inbox<bool> ended) {
   const BlockName seat{plan_.run, errand.step, errand.slot};
   const Duration due = scheduler_.now();
-  for (;; ++errand.variant) {
+  for (;;) {
     const std::vector<OutgoingBlock> parts = make_parts(history_, seat, errand.variant);
     const auto deliver_part = [&](size_t n) -> Task<> {
       for (bool is_over = false; !is_over;) {
@@ -75,9 +76,11 @@ Task<> SimulatedRank::deliver_step(Session::RunHandle run, Errand errand, Inbox<
     for (bool changes = false; !changes;) {
       const Result<SendReport> answer = co_await send(run, parts.back());
       checks_.stall_is_under_two_seconds(process(), seat, due);
+      if (!answer && answer.error().code == Code::kCorrupt) break;  // It writes the step again.
       if (!answer || answer->outcome == Outcome::kSaved) co_return ended.push(answer.has_value());
       changes =
           answer->outcome == Outcome::kBusy && plan_.changes_refused_bytes && scheduler_.random.chance(0.7);
+      if (changes) ++errand.variant;
     }
   }
 }

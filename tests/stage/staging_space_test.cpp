@@ -1,7 +1,6 @@
 #include "helper/stage/staging_space.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace tp {
 namespace {
@@ -40,16 +39,17 @@ TEST(StagingSpace, SoTheyDoOnADiskThatIsSmallerThanTheLimit) {
   EXPECT_NEAR(held["cy"], 63, 2);
 }
 
-TEST(StagingSpace, ExpectedFailureARepairLeavesRoomOnADiskThatHelpersShare) {
+TEST(StagingSpace, ARepairLeavesRoomOnADiskThatHelpersShare) {
   constexpr uint64_t kLimit = 1'000'000;
   constexpr uint64_t kHelpers = 16;
   std::map<std::string, uint64_t> held;  // By each helper alike.
-  StagingSpace space{kLimit, kLimit, [&] { return held; }, 100'000, [](uint64_t room) { return room / 8; }};
+  StagingSpace space{kLimit,  kLimit, [&] { return held; }, 100'000, [](uint64_t room) { return room / 8; },
+                     kHelpers};
   for (; space.takes("large", 1); space.free_on_disk -= kHelpers) ++held["large"];
   ASSERT_TRUE(space.takes("small", 1));
   // One helper dies. Its folder stays, and the others copy again all that it held.
   space.free_on_disk -= std::min(space.free_on_disk, held["large"]);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(space.takes("small", 1)), "small");
+  EXPECT_TRUE(space.takes("small", 1));
 }
 
 TEST(StagingSpace, TheLastPartOutlastsTheRepairOfALargeUsersRecords) {

@@ -29,7 +29,9 @@ class Journal {
   // kCorrupt if the entry is damaged; kUnavailable if the disk failed this time.
   virtual void read(EntryId entry, std::function<void(Result<Buffer>)> done) = 0;
   // Fails if the disk itself, and no cache, cannot read the start of the entry.
-  virtual void probe(EntryId entry, std::function<void(Result<>)> done) {
+  virtual void probe(EntryId entry, std::function<void(Result<>)> done) { verify(entry, std::move(done)); }
+  // The same for all of the entry, and kCorrupt if it is damaged.
+  virtual void verify(EntryId entry, std::function<void(Result<>)> done) {
     read(entry,
          [done = std::move(done)](const Result<Buffer>& bytes) { done(bytes.map([](const Buffer&) {})); });
   }

@@ -12,6 +12,13 @@ constexpr size_t kMaxStripeRecords = 6;
 constexpr size_t kMaxStripeRows = 2;
 constexpr uint64_t kMaxStripeBodyBytes = uint64_t{16} << 20;  // Of each record: rebuilding needs them whole.
 
+// The most that a stripe gets, among so many failure domains. One domain is left to hedge to, but not in the
+// smallest pool that bears two failures, where that would cost a fifth more bytes.
+constexpr size_t records_of_a_stripe(size_t domains, size_t failures) {
+  const size_t for_records = domains - std::min(domains, failures);
+  return std::min(for_records < 2 * failures ? for_records : for_records - 1, kMaxStripeRecords);
+}
+
 struct StripeMember {
   RecordHeader header;
   uint64_t holder = 0;  // The incarnation that synced the record, and its disk, as in its receipt.

@@ -145,9 +145,7 @@ size_t Routes::stripe_width(Instant now) const {
     if (!domains.contains(helper.domain) && !is_resting(helper.address, now)) domains.insert(helper.domain);
     if (domains.size() == kMaxStripeRecords + further) break;
   }
-  const size_t for_records = domains.size() - std::min(domains.size(), failures());
-  // In the smallest pool that bears two failures, a domain to hedge to would cost a fifth more bytes.
-  return for_records < 2 * failures() ? for_records : for_records - 1;
+  return records_of_a_stripe(domains.size(), failures());
 }
 
 void Routes::note_begun(const Address& helper, uint64_t bytes) {

@@ -19,10 +19,30 @@ bool has_lost_two_lives(const Directory& directory) {
 
 }  // namespace
 
+size_t ask_what_is_held(Node& node, const ListHeld& question, const Inbox<HelpersListing>& listings) {
+  for (const auto& [id, entry] : node.directory.helpers()) {
+    const Identity& helper = entry.identity;
+    if (if_up(node.directory, helper.incarnation) == nullptr) {
+      listings.push({helper, std::nullopt});
+      continue;
+    }
+    const LinkId link = node.peers.link(helper.address);
+    node.rpc.call(
+        link, question, {.patience = kListingPatience},
+        [&node, link, listings, helper, steps = question.steps.size()](Result<ListHeld::Reply> held) {
+          if (!held && held.error().code == Code::kTimeout) node.peers.reset_if_dead(link, kListingPatience);
+          const bool fits = held && held->size() == steps;
+          listings.push({helper, fits ? std::optional(std::move(*held)) : std::nullopt});
+        });
+  }
+  return node.directory.helpers().size();
+}
+
 BlockSearch::BlockSearch(Node& node, const Members& members, const Holdings& holdings, const Stripes& stripes)
     : node_(node), members_(members), holdings_(holdings), stripes_(stripes) {
   node_.directory.observe([this] { has_changed_ = true; });
   node_.rpc.serve<ListHeld>(Access::kPoolKey, [this](const ListHeld& question, const Caller& caller) {
+    if (!holdings_.recovered()) return caller.refuse({Code::kUnavailable, "the helper is reading its disk"});
     ListHeld::Reply held;
     for (const StepName& step : question.steps) held.push_back(held_of(step));
     caller.reply(held);
@@ -103,18 +123,11 @@ Task<> BlockSearch::read_ledgers() {
 Task<> BlockSearch::ask_helpers() {
   ListHeld question;
   for (const auto& [step, blocks] : sought_) question.steps.push_back(step);
-  const Inbox<Answer<ListHeld::Reply>> answers(node_.loop);
-  size_t awaited = 0;
-  for (const auto& [id, helper] : node_.directory.helpers()) {
-    if (if_up(node_.directory, helper.identity.incarnation) == nullptr) continue;
-    node_.ask(helper.identity.address, question, kListingPatience, answers);
-    ++awaited;
-  }
-  for (; awaited > 0; --awaited) {
-    const Answer<ListHeld::Reply> answer = co_await answers;
-    if (!answer.result || answer.result->size() != question.steps.size()) continue;
-    for (size_t i = 0; i < question.steps.size(); ++i) {
-      for (const RecordKey& key : (*answer.result)[i]) sought_.at(question.steps[i]).keys.erase(key);
+  const Inbox<HelpersListing> listings(node_.loop);
+  for (size_t left = ask_what_is_held(node_, question, listings); left > 0; --left) {
+    const HelpersListing listing = co_await listings;
+    for (size_t i = 0; listing.held && i < question.steps.size(); ++i) {
+      for (const RecordKey& key : (*listing.held)[i]) sought_.at(question.steps[i]).keys.erase(key);
     }
   }
 }

@@ -17,6 +17,14 @@ struct ListHeld {
   MSGPACK_DEFINE(steps)
 };
 
+struct HelpersListing {
+  Identity helper;
+  std::optional<ListHeld::Reply> held;  // Nothing if it is away or has failed.
+};
+
+// Gives the number of listings that will come: one for each helper that is listed.
+size_t ask_what_is_held(Node& node, const ListHeld& question, const Inbox<HelpersListing>& listings);
+
 class BlockSearch {
  public:
   BlockSearch(Node& node, const Members& members, const Holdings& holdings, const Stripes& stripes);

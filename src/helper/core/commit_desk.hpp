@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/protocol/signer.hpp"
-#include "helper/core/seat_desk.hpp"
+#include "helper/core/part_desk.hpp"
 #include "helper/hold/presence.hpp"
 #include "helper/ledger/proposer.hpp"
 #include "helper/node/run_waker.hpp"
@@ -37,6 +37,7 @@ class CommitDesk {
   RunWaker& runs_;
   TrafficLog& traffic_;
   SeatDesk seat_desk_{node_, proposer_, std::bind_front(&CommitDesk::admit, this)};
+  PartDesk part_desk_{node_, presence_, std::bind_front(&CommitDesk::admit, this)};
   Scope scope_;
 };
 

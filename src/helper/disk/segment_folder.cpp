@@ -122,29 +122,43 @@ Result<Buffer> SegmentFolder::read(const Place& place) const {
   if (!bytes && bytes.error() != std::errc::no_such_file_or_directory) {
     return failure("read", place.segment, bytes.error());
   }
-  const auto entry = bytes ? check_entry(place.segment, place.offset, bytes->span()) : std::nullopt;
+  return entry_in(bytes.value_or(Buffer()), place);
+}
+
+Result<Buffer> SegmentFolder::entry_in(const Buffer& bytes, const Place& place) const {
+  const auto entry = check_entry(place.segment, place.offset, bytes.span());
   if (!entry || entry->generation != place.generation) {
     return fail(Code::kCorrupt, "the entry at byte {} of {} is damaged", place.offset,
                 (path_ / segment_name(place.segment)).string());
   }
-  return bytes->slice(kEntryHeaderBytes, entry->size);
+  return bytes.slice(kEntryHeaderBytes, entry->size);
 }
 
-Result<> SegmentFolder::probe(const Place& place) const {
+Result<std::optional<Buffer>> SegmentFolder::read_past_caches(const Place& place, uint64_t size) const {
   const SystemResult<Descriptor> file =
       Descriptor::open(folder_->number(), segment_name(place.segment), O_RDONLY);
   const SystemResult<Buffer> bytes = file.and_then([&](const Descriptor& opened) -> SystemResult<Buffer> {
-    SystemResult<Buffer> direct = read_direct(opened, place.offset, kEntryHeaderBytes);
+    SystemResult<Buffer> direct = read_direct(opened, place.offset, size);
     if (direct || direct.error() != std::errc::invalid_argument) return direct;
     ::posix_fadvise(opened.number(), 0, 0, POSIX_FADV_RANDOM);
-    return read_range(opened, place.offset, kEntryHeaderBytes);
+    return read_range(opened, place.offset, size);
   });
-  // A want of descriptors or memory is no fault of the disk's.
+  if (bytes) return *bytes;
   const auto is = [&](std::errc error) { return bytes.error() == error; };
-  if (bytes || is(std::errc::too_many_files_open) || is(std::errc::too_many_files_open_in_system) ||
+  if (is(std::errc::too_many_files_open) || is(std::errc::too_many_files_open_in_system) ||
       is(std::errc::not_enough_memory))
-    return {};
+    return std::nullopt;
   return failure("read", place.segment, bytes.error());
+}
+
+Result<> SegmentFolder::probe(const Place& place) const {
+  return read_past_caches(place, kEntryHeaderBytes).map([](const auto& /*start*/) {});
+}
+
+Result<> SegmentFolder::verify(const Place& place) const {
+  return read_past_caches(place, kEntryHeaderBytes + place.size).and_then([&](const auto& bytes) {
+    return bytes ? entry_in(*bytes, place).map([](const Buffer& /*sound*/) {}) : Result<>();
+  });
 }
 
 void SegmentFolder::remove(Salt segment) const {

@@ -23,6 +23,7 @@ class SegmentFolder {
   [[nodiscard]] Result<Recovered> recover(Salt segment) const;
   [[nodiscard]] Result<Buffer> read(const Place& place) const;
   [[nodiscard]] Result<> probe(const Place& place) const;
+  [[nodiscard]] Result<> verify(const Place& place) const;
   void remove(Salt segment) const;
   // What is free beyond an eighth of the file system, or beyond 256 MiB if that is less.
   [[nodiscard]] uint64_t room() const;
@@ -37,6 +38,9 @@ class SegmentFolder {
  private:
   SegmentFolder(std::filesystem::path path, DurableFolders::Folder folder)
       : path_(std::move(path)), folder_(std::move(folder)) {}
+  // Nothing if it cannot be tried just now, through no fault of the disk's.
+  [[nodiscard]] Result<std::optional<Buffer>> read_past_caches(const Place& place, uint64_t size) const;
+  [[nodiscard]] Result<Buffer> entry_in(const Buffer& bytes, const Place& place) const;
 
   std::filesystem::path path_;
   DurableFolders::Folder folder_;

@@ -70,12 +70,19 @@ class SegmentJournal final : public Journal {
   std::vector<EntryId> recovered() override { return recovered_; }
   void append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) override;
   void read(EntryId entry, std::function<void(Result<Buffer>)> done) override;
-  void probe(EntryId entry, std::function<void(Result<>)> done) override;
+  void probe(EntryId entry, std::function<void(Result<>)> done) override {
+    examine(&SegmentFolder::probe, entry, std::move(done));
+  }
+  void verify(EntryId entry, std::function<void(Result<>)> done) override {
+    examine(&SegmentFolder::verify, entry, std::move(done));
+  }
   void release(EntryId entry) override { catalog_.release(entry); }
   [[nodiscard]] uint64_t footprint() const override { return catalog_.footprint() + waiting_bytes_; }
   [[nodiscard]] uint64_t room_on_disk() override;
 
  private:
+  void examine(Result<> (SegmentFolder::*how)(const Place&) const, EntryId entry,
+               std::function<void(Result<>)> done);
   // With the mutex held.
   void wake_writer();
   // On the writer's thread.
@@ -202,9 +209,10 @@ void SegmentJournal::read(EntryId entry, std::function<void(Result<Buffer>)> don
   });
 }
 
-void SegmentJournal::probe(EntryId entry, std::function<void(Result<>)> done) {
-  readers_.add([this, place = catalog_.begin_read(entry), done = std::move(done)]() mutable {
-    Result<> outcome = place ? folder_.probe(*place) : Result<>();
+void SegmentJournal::examine(Result<> (SegmentFolder::*how)(const Place&) const, EntryId entry,
+                             std::function<void(Result<>)> done) {
+  readers_.add([this, how, place = catalog_.begin_read(entry), done = std::move(done)]() mutable {
+    Result<> outcome = place ? (folder_.*how)(*place) : Result<>();
     if (place) catalog_.let_go(place->segment);
     courier_.deliver([done = std::move(done), outcome = std::move(outcome)] { done(outcome); });
   });

@@ -17,6 +17,7 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
       holdings_(node, journal, disk_bytes, cache_bytes),
       stripes_(node, journal),
       disk_watch_(node, journal, "records", [this] { return any_entry(); }),
+      scrubber_(node, journal, holdings_, stripes_),
       presence_(node),
       write_back_(node, holdings_, stripes_, users, std::move(hooks.intake_load)),
       watchlist_(node, holdings_, write_back_),
@@ -86,13 +87,14 @@ bool Depot::takes_late(const StepName& step) const {
   return !full_for_repairs() || (holdings_.only_disk_is_short() && !holdings_.batches().contains(step));
 }
 
-std::function<void(Result<>)> Depot::admit(const StepName& step, std::function<void(Result<>)> done) {
+std::function<void(Result<>)> Depot::admit(const StepName& step, uint64_t bytes,
+                                           std::function<void(Result<>)> done) {
   const auto refusal = [](const char* why) {
     return Result<>(fail(Code::kUnavailable, "the helper {}", why));
   };
   // A disk that has just recovered may be the only place for a copy. Partners do not count on it yet.
-  const bool is_full =
-      holdings_.disk_full() && !(write_back_.room().is_late(step) && holdings_.only_disk_is_short());
+  const bool is_full = (holdings_.disk_full() || needs_its_room(bytes)) &&
+                       !(write_back_.room().is_late(step) && holdings_.only_disk_is_short());
   if (node_.draining() || disk_watch_.fails_now() || is_full) {
     const char* const trouble = disk_watch_.fails_now() ? "has a failing disk" : "has no staging space left";
     const Result<> refused = refusal(node_.draining() ? "is draining" : trouble);
@@ -105,14 +107,17 @@ std::function<void(Result<>)> Depot::admit(const StepName& step, std::function<v
 }
 
 void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done) {
-  auto on_synced = admit({records.front().run, records.front().header.step}, std::move(done));
+  uint64_t bytes = 0;
+  for (const Record& record : records) bytes += record.header.body_size();
+  auto on_synced = admit({records.front().run, records.front().header.step}, bytes, std::move(done));
   if (!on_synced) return;
   watch_.await_placing(holdings_.add(std::move(records), std::move(on_synced)));
   if (holdings_.crowded()) write_back_.wake();
 }
 
 void Depot::hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners) {
-  auto on_synced = admit({stripe.run, stripe.members.front().header.step}, std::move(done));
+  auto on_synced =
+      admit({stripe.run, stripe.members.front().header.step}, stripe.parity.size(), std::move(done));
   if (!on_synced) return;
   node_.count("stripes_held");
   stripes_.add(stripe, partners, std::move(on_synced));
@@ -188,7 +193,7 @@ void Depot::on_still_holding(const StillHolding& question, const Caller& caller)
   auto row = question.rows.begin();
   for (const auto& [step, version] : question.records) {
     const HeldRef held = holdings_.find(step, version);
-    reply.held.push_back(held && held->entry);
+    reply.held.push_back(held && held->is_on_disk());
     if (reply.held.back()) by_step[step].emplace_back(held)->add_parity(question.from, *row);
     reply.copies.push_back(held ? held->partners_with_copies().size() : 0);
     ++row;

@@ -5,6 +5,7 @@
 #include "helper/hold/partner_watch.hpp"
 #include "helper/hold/rebuilder.hpp"
 #include "helper/hold/repair.hpp"
+#include "helper/hold/scrubber.hpp"
 #include "helper/node/disk_watch.hpp"
 
 namespace tp {
@@ -27,7 +28,7 @@ class Depot {
   // Then senders should get no more room.
   [[nodiscard]] bool full() const { return holdings_.full(); }
   // Then other helpers get none either, for records that are saved already.
-  [[nodiscard]] bool full_for_repairs() const { return holdings_.full_for_repairs(); }
+  [[nodiscard]] bool full_for_repairs() const { return holdings_.full_for_repairs() || needs_its_room(0); }
 
   // A piece has been refused for want of room, so what it holds must not wait.
   void note_refusal();
@@ -52,9 +53,14 @@ class Depot {
 
  private:
   [[nodiscard]] std::optional<Journal::EntryId> any_entry() const;
+  // Whether so many more bytes would take the room of what it has to rebuild, which no other helper can.
+  [[nodiscard]] bool needs_its_room(uint64_t bytes) const {
+    return repair_.bytes_to_take() > 0 && holdings_.disk_room() < repair_.bytes_to_take() + bytes;
+  }
   void note_raise();
   // Empty if it has refused. Otherwise what to call once the bytes are synced.
-  std::function<void(Result<>)> admit(const StepName& step, std::function<void(Result<>)> done);
+  std::function<void(Result<>)> admit(const StepName& step, uint64_t bytes,
+                                      std::function<void(Result<>)> done);
   void assign(const StepName& step, std::span<const HeldRef> records, Incarnation packer);
   // False if it has refused the call.
   [[nodiscard]] bool can_answer(const HelperId& to, const Caller& caller) const;
@@ -74,6 +80,7 @@ class Depot {
   Holdings holdings_;
   Stripes stripes_;
   DiskWatch disk_watch_;
+  Scrubber scrubber_;
   Presence presence_;
   WriteBack write_back_;
   Watchlist watchlist_;

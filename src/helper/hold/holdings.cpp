@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
+#include "helper/hold/repair_room.hpp"
 #include "helper/node/read_entry.hpp"
 
 namespace tp {
@@ -54,13 +57,16 @@ std::pair<HeldRef, bool> Holdings::emplace(const Record& record, uint64_t encode
 std::vector<HeldRef> Holdings::add(std::vector<Record> records, std::function<void(Result<>)> done) {
   std::vector<HeldRef> awaited;
   std::vector<HeldRef> added;
+  std::vector<HeldRef> written;
   std::vector<Buffers> entries;
   for (Record& record : records) {
     Buffers encoded = encode_record(record);
     const auto [held, is_new] = emplace(record, total_size(encoded));
-    if (!held->entry) awaited.push_back(held);
-    if (!is_new) continue;
-    added.push_back(held);
+    if (!held->is_on_disk()) awaited.push_back(held);
+    if (!is_new && !held->is_unsound) continue;
+    if (is_new) added.push_back(held);
+    written.push_back(held);
+    uncache(*held);
     held->head_checksum = checksum(encoded.front().span());
     entries.push_back(std::move(encoded));
     held->cached = std::make_unique<Record>(std::move(record));
@@ -71,18 +77,18 @@ std::vector<HeldRef> Holdings::add(std::vector<Record> records, std::function<vo
     return added;
   }
   // Appends complete in order, so this also waits for those that an earlier call is writing.
-  journal_.append_all(std::move(entries), [this, awaited = std::move(awaited), added,
+  journal_.append_all(std::move(entries), [this, awaited = std::move(awaited), written = std::move(written),
                                            done = std::move(done)](const Result<Journal::EntryIds>& ids) {
     if (!ids) node_.count("record_write_failed");
-    for (size_t i = 0; i < added.size(); ++i) {
+    for (size_t i = 0; i < written.size(); ++i) {
       if (ids) {
-        note_synced(added[i], (*ids)[i]);
-      } else if (!added[i]->entry) {
-        drop(added[i]);
+        note_synced(written[i], (*ids)[i]);
+      } else if (!written[i]->entry) {
+        drop(written[i]);
       }
     }
     if (!ids) return done(fail(ids.error()));
-    if (std::ranges::all_of(awaited, [](const HeldRef& held) { return held->entry || held->stored; }))
+    if (std::ranges::all_of(awaited, [](const HeldRef& held) { return held->is_on_disk() || held->stored; }))
       return done({});
     done(fail(Code::kUnavailable, "an earlier write of the record failed"));
   });
@@ -90,7 +96,8 @@ std::vector<HeldRef> Holdings::add(std::vector<Record> records, std::function<vo
 }
 
 void Holdings::note_synced(const HeldRef& held, Journal::EntryId entry) {
-  if (is_gone(held) || held->entry) return journal_.release(entry);
+  if (is_gone(held) || held->is_on_disk()) return journal_.release(entry);
+  if (std::exchange(held->is_unsound, false)) journal_.release(*held->entry);
   held->entry = entry;
   if (cached_bytes_ > cache_limit_) uncache(*held);
 }
@@ -133,6 +140,17 @@ Task<Loaded> Holdings::load(std::vector<HeldRef> records) {
   co_return loaded;
 }
 
+void Holdings::note_check(const HeldRef& held, const Result<>& outcome) {
+  const bool was_unsound = std::exchange(held->is_unsound, !outcome);
+  if (outcome) return;
+  if (!was_unsound) {
+    spdlog::error("a record of {} is to be repaired: {}", to_string(held->step.run), outcome.error().message);
+    node_.count("record_found_unsound");
+  }
+  if (held->cached) add({*held->cached}, [](const Result<>& /*the_next_check_tells*/) {});
+  tell_partners(held->step, {&held, 1}, {});
+}
+
 void Holdings::uncache(Held& held) {
   if (held.cached) cached_bytes_ -= held.memory;
   held.cached.reset();
@@ -150,10 +168,14 @@ void Holdings::drop(const HeldRef& held) {
   if (batch->second.empty()) batches_.erase(batch);
 }
 
-void Holdings::give_up(const StepName& step, std::span<const HeldRef> records, const Holders& heirs) {
+void Holdings::tell_partners(const StepName& step, std::span<const HeldRef> records, const Holders& heirs) {
   for (auto& [address, versions] : by_partner(node_.directory, records))
     node_.rpc.tell(node_.peers.link(address),
                    GivenUp{step, std::move(versions), node_.self.incarnation, heirs});
+}
+
+void Holdings::give_up(const StepName& step, std::span<const HeldRef> records, const Holders& heirs) {
+  tell_partners(step, records, heirs);
   for (const HeldRef& held : records) drop(held);
 }
 
@@ -182,11 +204,26 @@ Task<> Holdings::recover(Stripes& stripes, std::function<void(const HeldRef&)> f
   recovered_ = true;
 }
 
-// A record that is rebuilt from parity gets f + 1 copies, so f losses among n add up to f (f + 1) / (n - f).
+const Holdings::PoolShape& Holdings::pool_shape() const {
+  const Directory& pool = node_.directory;
+  if (pool_shape_ && pool_shape_->view == pool.view_version()) return *pool_shape_;
+  std::map<std::string_view, size_t> by_domain;
+  uint64_t on_disk = 1;
+  for (const HelperEntry* helper : pool.ring()) {
+    const Identity& other = helper->identity;
+    ++by_domain[other.domain];
+    if (other.id != node_.self.id && host_of(other.address) == host_of(node_.self.address)) ++on_disk;
+  }
+  on_disk = std::min<uint64_t>(on_disk,
+                               std::max<size_t>(pool.ring().size(), pool.failures() + 1) - pool.failures());
+  std::vector<size_t> domains;
+  std::ranges::copy(by_domain | std::views::values, std::back_inserter(domains));
+  return pool_shape_.emplace(
+      PoolShape{pool.view_version(), share_for_repairs(std::move(domains), pool.failures()), on_disk});
+}
+
 uint64_t Holdings::reserve_of(uint64_t room) const {
-  const uint64_t failures = node_.directory.failures();
-  const uint64_t parts = (node_.directory.ring().size() + 1) / (failures * (failures + 1));
-  return room / std::clamp<uint64_t>(parts, domains_to_bear(failures) / failures, 8);
+  return static_cast<uint64_t>(static_cast<double>(room) * pool_shape().share_for_repairs);
 }
 
 // A disk that takes no new records must count, or it would be in no hurry to write those that it has.
@@ -197,6 +234,7 @@ bool Holdings::crowded() const {
 
 bool Holdings::full() const {
   return full_for_repairs() || disk_room() < reserve_of(intake_limit()) ||
+         room_on_disk() < reserve_of(helpers_on_disk() * disk_bytes() + room_on_disk()) ||
          count_ > kMostRecords - reserve_of(kMostRecords);
 }
 

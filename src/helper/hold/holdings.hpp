@@ -36,6 +36,7 @@ struct Held {
   // A write that fails may still leave a file. So one record of each pack stays until a write has succeeded,
   // and looked at the step's folder, whatever other holders have stored.
   bool owes_tidying = false;
+  bool is_unsound = false;  // Its entry failed its last check.
   std::unique_ptr<Record> cached;
   uint64_t head_checksum = 0;  // Of what preceded the cached body when it was staged.
   std::optional<Journal::EntryId> entry;
@@ -44,6 +45,8 @@ struct Held {
   // Those of them that have only a parity of its stripe, each with its row.
   std::vector<std::pair<Incarnation, uint32_t>> parities;
 
+  // Only then may others count on it.
+  [[nodiscard]] bool is_on_disk() const { return entry && !is_unsound; }
   // That have the record itself.
   void add_partners(const Holders& others);
   void add_parity(Incarnation holder, uint32_t row);
@@ -70,11 +73,13 @@ class Holdings {
   Holdings(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes)
       : node_(node), journal_(journal), disk_limit_(disk_bytes), cache_limit_(cache_bytes) {}
 
-  // Starts to hold those that it does not, and gives them. `done` runs later, and succeeds if all are synced
-  // or stored.
+  // Starts to hold those that it does not, and gives them. Unsound ones are written again. `done` runs later,
+  // and succeeds if all are synced or stored.
   std::vector<HeldRef> add(std::vector<Record> records, std::function<void(Result<>)> done);
   // From memory or disk. A record that is damaged on disk is dropped: another helper has a copy.
   Task<Loaded> load(std::vector<HeldRef> records);
+  // What a check of its entry has shown. The partners of an unsound one are told not to count on it.
+  void note_check(const HeldRef& held, const Result<>& outcome);
   // Only if the record is synced.
   void uncache(Held& held);
   // Only if the record is durable elsewhere, its step is published, or nobody was told that it is synced.
@@ -103,7 +108,7 @@ class Holdings {
   [[nodiscard]] bool cache_crowded() const { return cached_bytes_ > cache_limit_ / 2; }
   // For records that are saved already. Those that are not synced yet cannot leave the cache.
   [[nodiscard]] bool full_for_repairs() const { return disk_full() || cached_bytes_ > 2 * cache_limit_; }
-  // For new ones. They leave room for this helper's share of what another holds.
+  // For new ones. They leave room for this helper's share of a repair, within its limit and on its disk.
   [[nodiscard]] bool full() const;
   // A piece has been refused for want of room. That can be well before it is full, and counts for a second.
   void note_refusal() { refuses_until_ = node_.loop.now() + 1s; }
@@ -115,12 +120,22 @@ class Holdings {
   [[nodiscard]] std::pair<uint64_t, uint64_t> room_for_new() const;
   // The part of so much room that new records leave to repairs and drains.
   [[nodiscard]] uint64_t reserve_of(uint64_t room) const;
+  // Those of this machine that can be left to do a repair. They may all count the same free bytes.
+  [[nodiscard]] uint64_t helpers_on_disk() const { return pool_shape().helpers_on_disk; }
   [[nodiscard]] uint64_t room_on_disk() const { return journal_.room_on_disk(); }
   [[nodiscard]] uint64_t cached_bytes() const { return cached_bytes_; }
 
   std::function<void(Held&)> on_recovered = [](Held& /*held*/) {};
 
  private:
+  struct PoolShape {
+    int64_t view = 0;
+    double share_for_repairs = 0;
+    uint64_t helpers_on_disk = 1;
+  };
+
+  [[nodiscard]] const PoolShape& pool_shape() const;
+  void tell_partners(const StepName& step, std::span<const HeldRef> records, const Holders& heirs);
   // What is left of a disk must serve to write records back, which frees more than it takes.
   [[nodiscard]] uint64_t disk_limit() const { return journal_.is_short_of_space() ? 0 : disk_limit_; }
   [[nodiscard]] uint64_t intake_limit() const { return disk_limit() / 8 * 7; }
@@ -140,6 +155,7 @@ class Holdings {
   uint64_t cached_bytes_ = 0;
   std::map<StepName, Batch> batches_;
   std::map<RunId, uint64_t> held_by_run_;
+  mutable std::optional<PoolShape> pool_shape_;
 };
 
 }  // namespace tp

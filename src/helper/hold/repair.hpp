@@ -20,7 +20,8 @@ class Repair {
   void wake();
   // Of a record with no partner, which the last plan has not seen.
   void note_bare() { plan_.bears = 0; }
-  // These two as of the last plan.
+  // These three as of the last plan.
+  [[nodiscard]] uint64_t bytes_to_take() const { return plan_.to_take; }
   [[nodiscard]] Exposed exposure() const { return plan_.exposure; }
   [[nodiscard]] uint32_t bears() const { return static_cast<uint32_t>(plan_.bears); }
 

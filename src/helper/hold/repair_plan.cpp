@@ -56,10 +56,11 @@ void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
   for (const Incarnation fellow : stripe->fellows) {
     if (missing > 0 && !stripe->is_broken() && presence_.is_there(fellow) != false) fellows.push_back(fellow);
   }
-  const size_t spare = fellows.size() + 1 - std::min(fellows.size() + 1, missing);
+  const size_t parities = stripe->is_unsound ? 0 : fellows.size() + 1;
+  const size_t spare = parities - std::min(parities, missing);
   uint64_t exposed = 0;
   for (const HeldStripe::Member& member : stripe->members) {
-    if (missing == 0 || member.is_safe()) continue;
+    if ((missing == 0 && !stripe->is_unsound) || member.is_safe()) continue;
     const bool is_all_there_is = member.is_missing() && stripe->is_broken();
     const size_t bears = is_all_there_is ? cover_by(stripe->partners, node_, presence_).disks : spare;
     plan.bears = std::min(plan.bears, bears);
@@ -67,6 +68,10 @@ void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
   }
   note_exposure(plan, stripe->exposed_since, exposed);
 
+  for (const size_t position : wanted) {
+    const HeldStripe::Member& member = stripe->members[position];
+    if (!member.is_missing() || !stripe->is_broken()) plan.to_take += member.size + kLeastRecordBytes;
+  }
   stripe->lacks_since = wanted.empty() ? Instant::max() : std::min(stripe->lacks_since, now);
   const bool is_anothers = falls_to_one_of(fellows, stripe->hash);
   if (!wanted.empty() && stripe->rebuilding.may_begin(now) && holdings_.recovered() &&

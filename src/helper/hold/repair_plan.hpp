@@ -40,7 +40,8 @@ struct RepairPlan {
   std::deque<RepairJob> urgent;
   std::deque<RepairJob> spreading;  // Apart, so that nothing urgent waits for a domain that takes no copies.
   Exposed exposure;
-  size_t bears = 1;  // The fewest further failures that anything would survive, up to the pool's setting.
+  size_t bears = 1;      // The fewest further failures that anything would survive, up to the pool's setting.
+  uint64_t to_take = 0;  // The staging space that its rebuilding needs here.
   size_t looked_at = 0;
   bool has_more = false;  // A later plan may have other jobs, with no change to tell of it.
 };

@@ -63,6 +63,9 @@ void Stripes::insert(const Stripe& head, uint64_t size, Journal::EntryId entry, 
   held->row = head.row;
   for (const auto& [header, holder, disk] : head.members)
     held->members.push_back({version_of(header), header.body_size(), Incarnation{holder}, disk});
+  if (const auto run = abandoned_.find(step.run); run != abandoned_.end()) {
+    for (const HeldStripe::Member& member : held->members) run->second.erase({step.step, member.version.key});
+  }
   add_partners(held->partners, partners);
   by_step_[step].push_back(held);
   held_bytes_ += size;
@@ -108,6 +111,14 @@ void Stripes::note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Mem
   on_change();
 }
 
+void Stripes::note_check(const StripeRef& held, const Result<>& outcome) const {
+  const bool was_unsound = std::exchange(held->is_unsound, !outcome);
+  if (outcome || was_unsound || !held->entry) return;
+  spdlog::error("a stripe of {} is to be repaired: {}", to_string(held->step.run), outcome.error().message);
+  node_.count("record_found_unsound");
+  on_doubt();
+}
+
 void Stripes::drop(const StripeRef& held) {
   if (!held->entry) return;
   journal_.release(*std::exchange(held->entry, std::nullopt));
@@ -120,20 +131,21 @@ void Stripes::drop(const StripeRef& held) {
 }
 
 void Stripes::abandon(const StripeRef& held) {
-  constexpr Duration kRemembered = 1min;
-  if (node_.loop.now() >= abandoned_until_) abandoned_.clear();
-  abandoned_until_ = node_.loop.now() + kRemembered;
+  std::erase_if(abandoned_, [&](const auto& run) {
+    return run.first != held->step.run && !node_.directory.run(run.first);
+  });
   for (const HeldStripe::Member& member : held->members) {
-    if (!member.is_safe()) abandoned_.emplace(held->step, member.version.key);
+    if (!member.is_safe()) abandoned_[held->step.run].emplace(held->step.step, member.version.key);
   }
   drop(held);
 }
 
 bool Stripes::was_abandoned(const StepName& step, const RecordKey& key) const {
-  return abandoned_.contains({step, key});
+  const auto run = abandoned_.find(step.run);
+  return run != abandoned_.end() && run->second.contains({step.step, key});
 }
 
-bool Stripes::has_had_any() const { return !by_step_.empty() || node_.loop.now() < abandoned_until_; }
+bool Stripes::has_had_any() const { return !by_step_.empty() || !abandoned_.empty(); }
 
 std::vector<StripeRef> Stripes::of(const StepName& step) const {
   const auto stripes = by_step_.find(step);

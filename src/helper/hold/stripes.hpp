@@ -44,6 +44,7 @@ struct HeldStripe {
                     // store.
   bool is_outdated = false;   // The pool has been set to bear more failures than it has parities.
   bool owes_tidying = false;  // As Held::owes_tidying.
+  bool is_unsound = false;    // Its entry failed its last check.
   Holders partners;           // Other helpers that have synced it.
   Attempts rebuilding;        // These two are repair's.
   Attempts copying;
@@ -57,6 +58,7 @@ struct HeldStripe {
   [[nodiscard]] bool is_broken() const {
     return stuck_since && std::ranges::any_of(members, &Member::is_missing);
   }
+  [[nodiscard]] bool protects_nothing() const { return is_unsound || is_broken(); }
 };
 using StripeRef = std::shared_ptr<HeldStripe>;
 
@@ -74,13 +76,15 @@ class Stripes {
   void note_safe(const StepName& step, std::span<const RecordVersion> records, const Holders& heirs = {});
   // The sender's word on who has the other parities of the stripe of these records.
   void note_fellows(const StepName& step, std::span<const RecordKey> records, const Holders& fellows) const;
+  // What a check of its entry has shown.
+  void note_check(const StripeRef& held, const Result<>& outcome) const;
   // Unless it is safe.
   void note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Member::State state) const;
   // Only if its records are safe, its step is published, or it is in the store or on enough other disks.
   void drop(const StripeRef& held);
   // The same, for one that is damaged or has been left in the store, so that its records may be lost.
   void abandon(const StripeRef& held);
-  // These two remember such a stripe for longer than a commit of its records can take.
+  // These two remember such a stripe while its run is in the pool, since a step may be open for any time.
   [[nodiscard]] bool was_abandoned(const StepName& step, const RecordKey& key) const;
   [[nodiscard]] bool has_had_any() const;
 
@@ -100,8 +104,7 @@ class Stripes {
   Journal& journal_;
   uint64_t held_bytes_ = 0;
   std::map<StepName, std::vector<StripeRef>> by_step_;
-  std::set<std::pair<StepName, RecordKey>> abandoned_;
-  Instant abandoned_until_;
+  std::map<RunId, std::set<std::pair<StepIndex, RecordKey>>> abandoned_;
 };
 
 // The helper's name in receipts, which outlasts its incarnations.

@@ -20,7 +20,7 @@ void trim_to(uint64_t room, std::vector<Obtained>& obtained) {
 
 std::vector<size_t> unprotected_members(const HeldStripe& stripe, const Node& node) {
   // Their holders count on each helper that has the stripe, so each takes them over.
-  const bool takes_all = stripe.is_broken();
+  const bool takes_all = stripe.protects_nothing();
   std::vector<size_t> positions;
   for (size_t i = 0; i < stripe.members.size(); ++i) {
     const HeldStripe::Member& member = stripe.members[i];
@@ -35,7 +35,7 @@ void TakeOver::note_held(const StepName& step, std::span<const StripeRef> stripe
   for (const StripeRef& stripe : stripes) {
     for (const HeldStripe::Member& member : stripe->members) {
       const HeldRef held = holdings_.find(step, member.version);
-      if (held && held->entry && member.is_due()) records.push_back(held);
+      if (held && held->is_on_disk() && member.is_due()) records.push_back(held);
     }
   }
   adopt(step, records);

@@ -87,8 +87,7 @@ class Confirmation {
 
 bool can_give(Presence& presence, const Holdings& holdings, const Stripes& stripes, const StepName& step,
               const RecordKey& key, Instant since) {
-  const auto is_synced = [](const HeldRef& held) { return held->entry.has_value(); };
-  if (std::ranges::any_of(holdings.find(step, {&key, 1}), is_synced)) return true;
+  if (std::ranges::any_of(holdings.find(step, {&key, 1}), &Held::is_on_disk)) return true;
   const auto answers = [&](Incarnation helper) {
     presence.ask(helper);
     return presence.answer_since(helper, since).has_value();
@@ -103,7 +102,7 @@ bool can_give(Presence& presence, const Holdings& holdings, const Stripes& strip
     if (own == stripe->members.end()) continue;
     is_needed = true;
     if (own->is_safe() || std::ranges::count_if(stripe->members, is_away) <=
-                              1 + std::ranges::count_if(stripe->fellows, answers))
+                              (stripe->is_unsound ? 0 : 1) + std::ranges::count_if(stripe->fellows, answers))
       return true;
   }
   return !is_needed && !stripes.was_abandoned(step, key);

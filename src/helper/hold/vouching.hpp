@@ -2,15 +2,11 @@
 // they gave their receipts, and parity is worth only as much as the holders of its other records.
 #pragma once
 
+#include "common/protocol/find_parts.hpp"
 #include "helper/hold/holdings.hpp"
 #include "helper/hold/presence.hpp"
 
 namespace tp {
-
-struct HeldBlock {
-  RecordKey key;
-  Holders holders;
-};
 
 // For each block, whether one of its holders has drained, or shows now that it can give the block. Once some
 // are confirmed, the others get only a little longer, and all have until the deadline at most. Answers count

@@ -71,9 +71,12 @@ Result<> Intake::check_room(const OfferPiece& offer, bool repairs, bool is_copy)
   if (user.empty()) return {};
   const Holdings& holdings = depot_.holdings();
   const auto [space, room] = holdings.room_for_new();
-  const StagingSpace staging{space, room - std::min(room, offered_bytes_[user]),
-                             std::bind_front(&Intake::held_by_user, this), holdings.room_on_disk(),
-                             std::bind_front(&Holdings::reserve_of, &holdings)};
+  const StagingSpace staging{space,
+                             room - std::min(room, offered_bytes_[user]),
+                             std::bind_front(&Intake::held_by_user, this),
+                             holdings.room_on_disk(),
+                             std::bind_front(&Holdings::reserve_of, &holdings),
+                             holdings.helpers_on_disk()};
   if (staging.takes(user, std::reduce(offer.records.begin(), offer.records.end()))) return {};
   node_.count("pieces_over_share");
   depot_.note_refusal();

@@ -14,6 +14,7 @@ struct StagingSpace {
   // The disk may fill first, and other helpers may share it.
   uint64_t free_on_disk = UINT64_MAX;
   std::function<uint64_t(uint64_t room)> kept_for_repairs;
+  uint64_t helpers_on_disk = 1;
 
   [[nodiscard]] bool takes(const std::string& user, uint64_t bytes) const {
     return limit_takes(user, bytes) && disk_takes(user);
@@ -21,9 +22,10 @@ struct StagingSpace {
 
  private:
   [[nodiscard]] bool disk_takes(const std::string& user) const {
-    if (free_on_disk >= total_bytes) return true;
+    if (free_on_disk / helpers_on_disk >= total_bytes) return true;
     const uint64_t own = held_by_user()[user];
-    return free_on_disk > room_to_leave(total_bytes, own) + kept_for_repairs(own + free_on_disk);
+    return free_on_disk >
+           room_to_leave(total_bytes, own) + kept_for_repairs(helpers_on_disk * own + free_on_disk);
   }
 
   [[nodiscard]] bool limit_takes(const std::string& user, uint64_t bytes) const {

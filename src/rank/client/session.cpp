@@ -25,6 +25,9 @@ struct RunState {
   }
 };
 
+// A lost part cannot be sent again: only the program has its values.
+bool ends_the_send(const Error& error) { return error.permanent() || error.code == Code::kCorrupt; }
+
 // Whether a commit risks running past the attempt's end, and a new attempt would give it much longer.
 bool is_too_late(const Staged& staged, Duration spent) {
   return staged.binding && spent > kMostLate && spent + 2 * kLateFactor * staged.prepare_ms * 1ms > kAnswerBy;
@@ -87,7 +90,7 @@ class Session::State {
                                     Duration timeout) {
     RunState& run = runs_.at(handle);
     const FindStep request{run.declaration.id, seat, number};
-    const Result<SeatPlace> place = co_await ask_for_place(run, request, timeout);
+    const Result<SeatPlace> place = co_await ask_about(run, request, timeout);
     if (place) run.seats.note_place(seat, *place);
     seats_changed_.notify();
     co_return place;
@@ -102,11 +105,28 @@ class Session::State {
   }
 
  private:
-  Task<Result<SeatPlace>> ask_for_place(const RunState& run, FindStep request, Duration timeout) {
+  template <class Request>
+  Task<Result<typename Request::Reply>> ask_about(const RunState& run, Request request, Duration timeout) {
     const Result<std::string> reply =
-        co_await ask(run.declaration, FindStep::kType, serialize(request), timeout);
+        co_await ask(run.declaration, Request::kType, serialize(request), timeout);
     co_return reply.and_then(
-        [](const std::string& bytes) { return deserialize<SeatPlace>(bytes_of(bytes)); });
+        [](const std::string& bytes) { return deserialize<typename Request::Reply>(bytes_of(bytes)); });
+  }
+
+  // It outlasts the attempt, since a search of the store may take longer.
+  Task<> find_parts(RunState& run, FindParts question) {
+    const Result<FindParts::Reply> answer = co_await ask_about(run, question, kMemory);
+    if (!answer) co_await sleep(loop_, kQueueSlack);
+    run.seats.end_search(question, answer, loop_.now());
+    seats_changed_.notify();
+  }
+
+  Result<> check_turn(RunState& run, const OutgoingBlock& ending) {
+    return run.seats.check_turn(ending).and_then([&] {
+      if (std::optional<FindParts> question = run.seats.begin_search(run.declaration.id, ending, loop_.now()))
+        scope_.spawn(find_parts(run, std::move(*question)));
+      return run.seats.check_parts(ending, loop_.now());
+    });
   }
 
   // It has no register, so nothing is ever in doubt. Its commit only shows that a holder is still there.
@@ -126,13 +146,15 @@ class Session::State {
     if (!staged && !staged.error().permanent()) co_return SendReport{Outcome::kBusy, staged.error().message};
     // A closed run may have the step already, which its ending finds out.
     if (!staged && staged.error().code != Code::kClosed) co_return fail(staged.error());
-    run.seats.note_part(part, staged.value_or(Staged()));
+    run.seats.note_part(part, staged.value_or(Staged()), loop_.now());
     seats_changed_.notify();
     co_return SendReport{Outcome::kSaved, {}};
   }
 
   Task<Result<SendReport>> send_ending(RunState& run, OutgoingBlock ending, Instant called) {
+    run.seats.begin_attempt(ending);
     Result<SendReport> report = co_await send_for_vote(run, ending, called);
+    run.seats.end_attempt(ending);
     if (!report && report.error().code == Code::kConflict && ending.is_presumed_new)
       report = co_await seek_elsewhere(run, ending, report.error(), called + kAnswerBy);
     if (report && report->outcome == Outcome::kSaved) run.seats.note_saved(ending);
@@ -148,7 +170,7 @@ class Session::State {
                                           Instant deadline) {
     const Inbox<Result<SeatPlace>> answer(loop_);
     const FindStep request{run.declaration.id, ending.slot, number_in(ending.digest), ending.digest};
-    start<Result<SeatPlace>>(ask_for_place(run, request, kAnswerBy), answer.sink());
+    start<Result<SeatPlace>>(ask_about(run, request, kAnswerBy), answer.sink());
     const std::optional<Result<SeatPlace>> place = co_await answer.until(deadline);
     if (!place || (!*place && !place->error().permanent()))
       co_return SendReport{Outcome::kInDoubt, "another program has the seat, and may have ended this step"};
@@ -159,7 +181,7 @@ class Session::State {
 
   Task<Result<Staged>> stage_ending(RunState& run, Effort& effort, OutgoingBlock ending, Instant deadline) {
     const auto waits = [&](const auto& leave) {
-      return !leave && !leave.error().permanent() && loop_.now() < deadline &&
+      return !leave && !ends_the_send(leave.error()) && loop_.now() < deadline &&
              ending.step >= run.history.published();
     };
     Result<Buffers> record = run.seats.record_to_stage(ending);
@@ -168,8 +190,8 @@ class Session::State {
     ending.record = std::move(*record);
     const Result<Staged> staged = co_await effort.stage(ending, false, deadline);
     if (!staged || !staged->binding) co_return staged;
-    Result<> turn = run.seats.check_turn(ending);
-    for (; waits(turn); turn = run.seats.check_turn(ending)) co_await seats_changed_.until(deadline);
+    Result<> turn = check_turn(run, ending);
+    for (; waits(turn); turn = check_turn(run, ending)) co_await seats_changed_.until(deadline);
     co_return turn.and_then([&] { return staged; });
   }
 
@@ -194,7 +216,7 @@ class Session::State {
       line_.return_buffers();
       if (!staged && staged.error().code == Code::kClosed)
         co_return co_await compare(run, effort, block, request, called + kAnswerBy);
-      if (!staged && staged.error().permanent()) co_return fail(staged.error());
+      if (!staged && ends_the_send(staged.error())) co_return fail(staged.error());
       // An ending that waits long for its turn is staged anew, since its holders may go meanwhile.
       if (!staged && !(was_staged && run.is_ending(block))) keep_for_retry(run, block.key(), effort);
       // Another thread's commit is about to settle what this attempt must answer.

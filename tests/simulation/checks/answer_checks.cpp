@@ -9,7 +9,7 @@ void AnswerChecks::on_answer(const Process& rank, Version& version, Duration cal
   const Duration took = scheduler_.now() - called;
   scheduler_.require(was_paused || took <= 2s, "send_is_answered_in_two_seconds", "{} took {} ms", block,
                      to_ms(took));
-  if (!answer) return error_is_true(version, answer.error());
+  if (!answer) return error_is_true(rank, version, called, answer.error());
   const char* outcome = std::array{"saved", "busy", "in_doubt"}.at(static_cast<size_t>(answer->outcome));
   scheduler_.trace("{} hears {} for {} {}", rank.site.name, outcome, block, answer->reason);
   scheduler_.count(fmt::format("answer_{}", outcome));
@@ -22,6 +22,7 @@ void AnswerChecks::on_answer(const Process& rank, Version& version, Duration cal
   switch (answer->outcome) {
     case Outcome::kSaved:
       version.saved = true;
+      on_seat_found(rank, {version.block.run, version.block.step + 1, version.block.slot});
       scheduler_.require(is_decided, "saved_block_has_a_quorum", "{} has none", block);
       for (const Label part : version.earlier) {
         history_.versions[part].saved = true;
@@ -39,14 +40,36 @@ void AnswerChecks::on_answer(const Process& rank, Version& version, Duration cal
   }
 }
 
-void AnswerChecks::error_is_true(const Version& version, const Error& error) {
+void AnswerChecks::on_seat_found(const Process& rank, const BlockName& next) {
+  const auto seat = conflicts_.find({&rank, next.run, next.slot});
+  if (seat == conflicts_.end()) return;
+  for (auto& [step, stood_until] : seat->second) {
+    if (step < next.step) stood_until = std::min(stood_until, scheduler_.now());
+  }
+}
+
+void AnswerChecks::error_is_true(const Process& rank, const Version& version, Duration called,
+                                 const Error& error) {
   scheduler_.trace("{} fails: {}", to_text(version.block), error.message);
-  if (error.code != Code::kConflict) return on_open_failed(version.block.run, error);
-  if (error.message.find("follows one that was refused") != std::string::npos)
-    return scheduler_.count("step_followed_a_conflict");
-  scheduler_.count("answer_conflict");
-  scheduler_.require(history_.decision(version.block).value_or(version.digest) != version.digest,
-                     "error_is_true", "{}: {}", to_text(version.block), error.message);
+  const bool is_conflict = error.code == Code::kConflict;
+  if (!is_conflict && error.code != Code::kCorrupt) return on_open_failed(version.block.run, error);
+  const auto is_lost = [this](Label part) { return history_.versions[part].doomed; };
+  const BlockName& block = version.block;
+  std::map<StepIndex, Duration>& conflicts = conflicts_[{&rank, block.run, block.slot}];
+  if (is_conflict ? history_.decision(block).value_or(version.digest) != version.digest
+                  : std::ranges::any_of(version.earlier, is_lost)) {
+    conflicts[block.step] = Duration::max();
+    return scheduler_.count(is_conflict ? "answer_conflict" : "answer_parts_lost");
+  }
+  // A seat's steps have no gap, so one may fail with an earlier one whose conflict still stood when it was
+  // sent.
+  scheduler_.count("step_followed_a_conflict");
+  const auto stood = [&](const auto& conflict) {
+    return conflict.first < block.step && conflict.second > called;
+  };
+  scheduler_.require(
+      history_.runs.at(block.run).declaration.writers > 0 && std::ranges::any_of(conflicts, stood),
+      "error_is_true", "{}: {}", to_text(block), error.message);
 }
 
 void AnswerChecks::on_open_failed(const RunId& run, const Error& error) {

@@ -14,6 +14,7 @@ class AnswerChecks {
 
   // `called` and `due` are by the scheduler's clock.
   void on_answer(const Process& rank, Version& version, Duration called, const Result<SendReport>& answer);
+  void on_seat_found(const Process& rank, const BlockName& next);
   void on_open_failed(const RunId& run, const Error& error);
   // These two count only what is beyond `usual_stalls`.
   void stall_is_under_two_seconds(const Process& rank, const BlockName& block, Duration due);
@@ -29,13 +30,16 @@ class AnswerChecks {
   [[nodiscard]] bool has_met_one_fault(const BlockName& block) const {
     return one_fault_ && block.run != excused_run;
   }
-  void error_is_true(const Version& version, const Error& error);
+  void error_is_true(const Process& rank, const Version& version, Duration called, const Error& error);
 
   History& history_;
   Scheduler& scheduler_;
   DataChecks& data_;
   bool one_fault_;
   Duration longest_stall_{0};
+  // The true conflicts of each session's seat, by step, with when the session learnt that the seat had gone
+  // on.
+  std::map<std::tuple<const Process*, RunId, Slot>, std::map<StepIndex, Duration>> conflicts_;
 };
 
 }  // namespace tp::sim

@@ -110,6 +110,14 @@ void FakeJournal::release(EntryId entry) {
   disk_.observer_.on_released(process_.site, stored.label);
 }
 
+uint64_t FakeJournal::footprint() const {
+  uint64_t bytes = 0;
+  if (!disk_.tells_footprint) return bytes;
+  for (const auto& [id, entry] : disk_.entries_)
+    bytes += entry.state == EntryState::kReleased ? 0 : entry.bytes.size();
+  return bytes;
+}
+
 void FakeJournal::enqueue(std::function<void()> operation) {
   operations_.push_back(std::move(operation));
   if (operations_.size() == 1) run_next();

@@ -49,7 +49,8 @@ class Disk {
   // The folder is deleted, which is no fault once its helper has drained.
   void erase() { entries_.clear(); }
 
-  double bytes_per_second = 0;  // That it writes. 0: no limit.
+  double bytes_per_second = 0;   // That it writes. 0: no limit.
+  bool tells_footprint = false;  // Which takes long with many entries.
 
  private:
   friend class FakeJournal;
@@ -70,7 +71,7 @@ class FakeJournal final : public Journal {
   void read(EntryId entry, std::function<void(Result<Buffer>)> done) override;
   void probe(EntryId entry, std::function<void(Result<>)> done) override;
   void release(EntryId entry) override;
-  [[nodiscard]] uint64_t footprint() const override { return 0; }  // It wastes no space.
+  [[nodiscard]] uint64_t footprint() const override;
 
  private:
   void enqueue(std::function<void()> operation);

@@ -1,0 +1,18 @@
+# Senders left too little room to repair stripes
+
+**Found** by a tester of the data path. With the store down and staging full, the loss of one of nine helpers was never repaired, and another loss 30 s later destroyed blocks.
+The project's records had the like for helpers that share a disk.
+
+**Cause.** The reserve allowed two bytes for each lost one. But a lost record of a stripe gets f + 1 copies, and a lost parity gives each of its k records f more: 2.6 bytes for one failure, and 5.3 for two.
+It also took one helper for a failure where a whole domain may go, and each helper counted the free bytes of a shared disk as its own.
+And other helpers' copies could fill the one helper that was able to rebuild a record.
+
+**Fix.** `share_for_repairs` works the reserve out from the pool's domains, the width of its stripes and the failures that it bears. A helper keeps as much free on its disk for all the helpers of its machine.
+While it has records to rebuild, it takes no copy that would need their room.
+
+**Tests.** `FullStaging.HasRoomToRepairStripes` and `StagingSpace.ARepairLeavesRoomOnADiskThatHelpersShare`.
+
+**Cost.** While the store is down, sends are busy sooner: from 48% of the staging limit in a pool of four, where it was 58%, and from 19% in a pool of five that bears two failures, where it was 44%.
+Helpers of one machine that have a small disk each keep more free than they need.
+
+**Left.** The copies that are made for a helper which was only paused stay until the store is back, and so use the reserve up.

@@ -1,0 +1,127 @@
+#include "helper/core/part_desk.hpp"
+
+#include "common/async/heartbeat.hpp"
+#include "common/protocol/tuning.hpp"
+#include "helper/core/block_search.hpp"
+#include "helper/hold/vouching.hpp"
+#include "helper/node/catch_up.hpp"
+
+namespace tp {
+
+class PartDesk::Search {
+ public:
+  Search(Node& node, Presence& presence, const FindParts& request)
+      : node_(node), presence_(presence), step_(request.step) {
+    for (const auto& [key, holders] : request.parts) sought_[key] = holders;
+  }
+
+  // A record may move during a round, so it is lost only if a second one misses it too.
+  Task<Result<FindParts::Reply>> run() {
+    co_await ask_holders();
+    if (!sought_.empty()) co_await look_everywhere();
+    if (sought_.empty()) co_return found_;
+    Result<> is_complete = co_await catch_up_with_etcd(node_);
+    if (is_complete) is_complete = co_await look_everywhere();
+    if (!is_complete) {
+      co_return fail(Code::kUnavailable, "an earlier part of the step is out of reach: {}",
+                     is_complete.error().message);
+    }
+    for (const auto& [key, holders] : sought_) found_.lost.push_back(key);
+    co_return found_;
+  }
+
+ private:
+  Task<> ask_holders() {
+    const auto may_vouch = [this](Incarnation holder) {
+      return node_.directory.helper(holder) != nullptr || presence_.has_drained(holder);
+    };
+    std::vector<HeldBlock> parts;
+    for (const auto& [key, holders] : sought_) {
+      if (std::ranges::any_of(holders, may_vouch)) parts.push_back({key, holders});
+    }
+    const Instant now = node_.loop.now();
+    const std::vector<bool> is_held =
+        co_await confirm_blocks(node_, presence_, step_, parts, now, now + kMostLate);
+    for (size_t i = 0; i < parts.size(); ++i) {
+      if (is_held[i] && sought_.erase(parts[i].key) > 0) found_.held.push_back(parts[i]);
+    }
+  }
+
+  // Neither waits for the other, since the store may hang or a helper be paused. An error says where it could
+  // not look for what is still sought.
+  Task<Result<>> look_everywhere() {
+    node_.count("earlier_part_searched_for");
+    const Inbox<Result<>> outcomes(node_.loop);
+    Scope looks;
+    looks.spawn(look_in_store(outcomes));
+    looks.spawn(ask_everyone(outcomes));
+    Result<> is_complete;
+    for (int left = 2; left > 0 && !sought_.empty(); --left) {
+      const Result<> outcome = co_await outcomes;
+      if (!outcome) is_complete = outcome;
+    }
+    co_return sought_.empty() ? Result<>() : is_complete;
+  }
+
+  Task<> look_in_store(Inbox<Result<>> outcomes) {
+    SoughtBlocks blocks;
+    for (const auto& [key, holders] : sought_) {
+      blocks.keys.insert(key);
+      blocks.holders.insert(holders.begin(), holders.end());
+    }
+    const PacksRead nothing;
+    const PacksRead read =
+        co_await node_.in_store(Lane::kControl, read_further_packs, step_, blocks, nothing, SIZE_MAX);
+    std::erase_if(sought_, [&read](const auto& part) { return read.has(part.first); });
+    const bool is_unread = read.outcome == PacksRead::Outcome::kUnreadable;
+    outcomes.push(is_unread ? fail(Code::kUnavailable, "the store cannot be read") : Result<>());
+  }
+
+  // The store has a start: after a shrink it has the parts of thousands of writers.
+  Task<> ask_everyone(Inbox<Result<>> outcomes) {
+    co_await sleep(node_.loop, kLeastLate);
+    const ListHeld question{{step_}};
+    const Inbox<HelpersListing> listings(node_.loop);
+    Result<> is_complete;
+    for (size_t left = ask_what_is_held(node_, question, listings); left > 0 && !sought_.empty(); --left) {
+      const HelpersListing listing = co_await listings;
+      if (!listing.held) {
+        is_complete = fail(Code::kUnavailable, "helper '{}' does not answer", listing.helper.id);
+        continue;
+      }
+      for (const RecordKey& key : listing.held->front()) {
+        auto part = sought_.extract(key);
+        if (!part) continue;
+        part.mapped().resize(1);
+        part.mapped().push_back(listing.helper.incarnation);
+        found_.held.push_back({key, std::move(part.mapped())});
+      }
+    }
+    outcomes.push(is_complete);
+  }
+
+  Node& node_;
+  Presence& presence_;
+  StepName step_;
+  std::map<RecordKey, Holders> sought_;
+  FindParts::Reply found_;
+};
+
+PartDesk::PartDesk(Node& node, Presence& presence, SeatDesk::Admit admit)
+    : node_(node), presence_(presence), admit_(std::move(admit)) {
+  node_.rpc.serve<FindParts>(Access::kAnyKey, [this](FindParts request, const Caller& caller) {
+    scope_.spawn(answer(std::move(request), caller));
+  });
+}
+
+Task<> PartDesk::answer(FindParts request, Caller caller) {
+  caller.expedite_next();
+  if (const Result<RunRef> run = admit_(request.step.run, caller.principal()); !run)
+    co_return caller.refuse(run.error());
+  const Heartbeat heartbeat(node_.loop, caller, kLongestHold);
+  Search search(node_, presence_, request);
+  const Result<FindParts::Reply> found = co_await search.run();
+  caller.reply(found);
+}
+
+}  // namespace tp

@@ -1,0 +1,43 @@
+#include "helper/hold/repair_room.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/format/stripe.hpp"
+#include "common/protocol/failures.hpp"
+
+namespace tp {
+namespace {
+
+constexpr double kLeastShare = 1.0 / 8;  // For drains, and for further losses in a large pool.
+// Only a parity's holder can rebuild its records, so that work does not go to whoever has room.
+constexpr double kUnevenness = 1.25;
+
+// The bytes that repair adds to the other disks, for each byte of a lost one.
+double cost_of_a_lost_byte(size_t domains, uint32_t failures) {
+  const size_t records = records_of_a_stripe(domains, failures);
+  if (records < kLeastStripeRecords) return 1;
+  // A lost record of a stripe gets f + 1 copies. For a lost parity, each of the k records gets f more.
+  const auto k = static_cast<double>(records);
+  const double f = failures;
+  return kUnevenness * (k * (f + 1) + f * k * f) / (k + f);
+}
+
+}  // namespace
+
+double share_for_repairs(std::vector<size_t> domains, uint32_t failures) {
+  const size_t helpers =
+      std::max<size_t>(std::reduce(domains.begin(), domains.end()), domains_to_bear(failures));
+  size_t lost = failures;
+  if (domains.size() >= domains_to_bear(failures)) {
+    std::ranges::sort(domains, std::greater());
+    lost = std::reduce(domains.begin(), domains.begin() + failures);
+  }
+  // However large the lost domains are, each of their blocks is on a helper that is left too.
+  const size_t left = helpers - lost;
+  const double growth = cost_of_a_lost_byte(domains.size(), failures) *
+                        static_cast<double>(std::min(lost, failures * left)) / static_cast<double>(left);
+  return std::max(kLeastShare, growth / (1 + growth));
+}
+
+}  // namespace tp
