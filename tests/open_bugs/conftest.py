@@ -1,0 +1,1 @@
+from faults.conftest import make_drill  # noqa: F401
