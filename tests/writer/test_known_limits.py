@@ -1,4 +1,4 @@
-"""What docs/known-issues.md lists about writing. journal/ says why each stays."""
+"""The known issues and limits of writing. journal/ says why each stays."""
 
 import shutil
 
