@@ -167,6 +167,7 @@ TEST_F(Holding, AHolderOfACopyAndAParityDoesNotTellItselfOfARepair) {
 
 TEST_F(Holding, AStrayOfAPublishedStepGoesWithoutAWrite) {
   hold(first, 0, 4);
+  ASSERT_TRUE(world.files.put(layout::deletion(step.run, step.step, step.step + 1), {}));
   ASSERT_TRUE(world.files.put(layout::manifest(step.run, step.step), {}));
   world.scheduler.run_for(15s);
   EXPECT_EQ(first.depot.held_bytes(), 0);

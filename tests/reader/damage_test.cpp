@@ -78,7 +78,7 @@ TEST_F(Damage, AnEmptiedManifestIsNoDeletion) {
   EXPECT_THAT(*run.steps(), ElementsAre(10, 20, 30));
   EXPECT_EQ(run.wait(0, 0ms), 10);
   EXPECT_EQ(code_of(run.step(10)), Code::kCorrupt);
-  EXPECT_EQ(tidy_if_published(*store, {id, 1}), true);
+  EXPECT_EQ(tidy_if_published(*store, {id, 1}), false);
   EXPECT_EQ(files_in(1), 1);
 }
 
@@ -89,7 +89,7 @@ TEST_F(Damage, StepsThatWereDeletedWithNoMarkStayDeleted) {
   }
   EXPECT_THAT(*run.steps(), ElementsAre(20, 30));
   EXPECT_EQ(code_of(run.step(10)), Code::kNotFound);
-  EXPECT_EQ(tidy_if_published(*store, {id, 1}), true);
+  EXPECT_EQ(tidy_if_published(*store, {id, 1}), false);  // An absence lets no copy go.
 }
 
 TEST_F(Damage, ALatePackOfADeletedStepGoes) {

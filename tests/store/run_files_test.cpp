@@ -22,7 +22,7 @@ class RunFiles : public ::testing::Test {
   bool write(std::function<void()> meanwhile = nullptr) {
     return must(write_run_file(*store_, run_, key_, [&](const std::string& key) {
       if (meanwhile) std::exchange(meanwhile, nullptr)();
-      return store_->put(key, {Buffer(std::string("records"))});
+      return store_->put(key, {pack_});
     }));
   }
   bool has(const std::string& key) { return must(has_file(*store_, key)); }
@@ -30,6 +30,7 @@ class RunFiles : public ::testing::Test {
   const RunId run_{"jet", "r", RunUid{7}};
   const RunId namesake_{"jet", "r", RunUid{8}};
   const std::string key_ = layout::step_file(run_, 3, "a.pack");
+  const Buffer pack_ = join(encode_pack({}));
   ScratchFolder scratch_;
   ScratchFolder archive_;
   const fs::path folder_ = scratch_.path / "jet/r";
@@ -43,7 +44,7 @@ TEST_F(RunFiles, AFileWaitsAsideUntilItsFolderIsBack) {
   EXPECT_FALSE(fs::exists(folder_));
   put_back();
   EXPECT_TRUE(must(bring_back(*store_, run_)));
-  EXPECT_EQ(must(store_->read_all(key_)).text(), "records");
+  EXPECT_EQ(must(store_->read_all(key_)).text(), pack_.text());
   EXPECT_FALSE(fs::exists(scratch_.path / ".removed"));
 }
 

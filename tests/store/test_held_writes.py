@@ -134,7 +134,6 @@ def test_so_is_one_that_lands_just_before_the_run_is_marked_as_deleted(bucket, m
     assert not any("/steps/" in key for key in list(bucket.objects))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no write can depend on another object")
 def test_a_run_that_is_moved_in_a_bucket_while_a_step_is_published_leaves_no_manifest(bucket, make_pool):
     held, release = hold_first_manifest(bucket)
     pool = make_pool(3, "--store", bucket.location)

@@ -31,9 +31,9 @@ _MOST_STEPS_IN_A_CHUNK = 256
 class _Steps:
     """The steps that a dataset had when it was opened, by position. Pickles without its open handles."""
 
-    def __init__(self, store: StoreHandle, name: str, sources: list[tuple[str, int]]):
+    def __init__(self, store: StoreHandle, name: str, sources: list[tuple[tuple[str, str], int]]):
         self._state = (store, name, sources)
-        run = self._run = functools.cache(functools.partial(RunHandle, store, name))
+        run = self._run = functools.cache(lambda which: RunHandle.reopen(store, name, *which))
         self.count = len(sources)
         self.open = functools.lru_cache(16)(lambda at: StepHandle(run(sources[at][0]), sources[at][1]))
 
@@ -323,7 +323,7 @@ class TidepoolBackend(BackendEntrypoint):
             warnings.warn(note, LeftOutWarning, stacklevel=3)
         for remark in layout["remarks"]:
             warnings.warn(remark, xarray.SerializationWarning, stacklevel=3)
-        steps = _Steps(store, name, [(step["run"], step["step"]) for step in layout["steps"]])
+        steps = _Steps(store, name, [((step["run"], step["uid"]), step["step"]) for step in layout["steps"]])
         variables = {field: _variable(steps, field, about) for field, about in layout["variables"].items()}
         attributes = {**layout["attributes"], "simulation": name}
         dataset = xarray.Dataset(variables, _coordinates(layout), attributes)

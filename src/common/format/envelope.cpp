@@ -102,4 +102,10 @@ Result<ByteSpan> unwrap_bytes(FileKind kind, ByteSpan bytes) {
   return contents;
 }
 
+Result<> check_envelope(ByteSpan bytes) {
+  Header header;
+  if (bytes.size() >= sizeof header) std::memcpy(&header, bytes.data(), sizeof header);
+  return unwrap_bytes(static_cast<FileKind>(header.kind), bytes).map([](ByteSpan /*contents*/) {});
+}
+
 }  // namespace tp

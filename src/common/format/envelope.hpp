@@ -47,6 +47,8 @@ Buffer wrap_bytes(FileKind kind, std::string_view contents, uint16_t version = 1
 Result<size_t> envelope_size(FileKind kind, ByteSpan bytes);
 // kCorrupt names the cause: another kind, a newer version, a short file or a wrong checksum.
 Result<ByteSpan> unwrap_bytes(FileKind kind, ByteSpan bytes);
+// The same, for one of any kind.
+Result<> check_envelope(ByteSpan bytes);
 
 template <class T>
 Buffer wrap(FileKind kind, const T& value) {

@@ -26,8 +26,9 @@ struct StepProblem {
   std::string message;
   std::vector<Slot> at_fault;
   bool permanent = false;
-  bool rests = false;  // The pool can do nothing about it, so it keeps no ledger from being parked.
-  MSGPACK_DEFINE(message, at_fault, permanent, rests)
+  bool rests = false;      // The pool can do nothing about it, so it keeps no ledger from being parked.
+  bool is_damage = false;  // It lasts until somebody mends the store.
+  MSGPACK_DEFINE(message, at_fault, permanent, rests, is_damage)
 };
 
 enum class EpochKind : uint8_t {

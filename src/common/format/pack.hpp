@@ -28,6 +28,8 @@ struct PackEntry {
   uint64_t offset = 0;                       // Of the first chunk, from the start of the file.
   std::shared_ptr<const SpreadPart> spread;  // Every part has it. Without it the chunks lie end to end.
 
+  // False if a file of this size has lost some of the body.
+  [[nodiscard]] bool fits_in(uint64_t file_size) const;
   // Where the body lies, in its order.
   [[nodiscard]] std::vector<FileRange> ranges() const;
 };
@@ -36,5 +38,7 @@ struct PackEntry {
 Buffers encode_pack(std::span<const Record> records);
 // `bytes` starts the file and holds at least its envelope (envelope_size() of FileKind::kPackIndex).
 Result<std::vector<PackEntry>> decode_pack_index(ByteSpan bytes);
+// kCorrupt unless the whole file has every checksum that its index gives.
+Result<> check_pack(const Buffer& bytes);
 
 }  // namespace tp

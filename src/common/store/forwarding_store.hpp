@@ -21,7 +21,7 @@ class ForwardingStore : public Store {
   Result<> remove(const std::string& key) override;
   Result<> sync(const std::string& folder) override;
   std::vector<Store*> parts() override;
-  Result<StoreRoot*> root() final;
+  Result<StoreRoot*> root() override;
   [[nodiscard]] size_t calls_at_once() const final;
 
  private:

@@ -1,6 +1,7 @@
 #include "common/store/run_files.hpp"
 
 #include "common/format/layout.hpp"
+#include "common/format/stripe.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/results.hpp"
 
@@ -59,6 +60,29 @@ Result<std::vector<std::string>> step_files_aside(Store& store, const RunId& run
   return keys;
 }
 
+// A write would give whatever the download has changed a fresh checksum.
+Result<> check_copy(const std::string& key, const Buffer& bytes) {
+  if (key.ends_with(layout::kPackSuffix)) return check_pack(bytes);
+  if (key.ends_with(layout::kStripeSuffix)) return decode_stripe(bytes).map([](const Stripe& /*intact*/) {});
+  return bytes.empty() ? Result<>() : check_envelope(bytes.span());
+}
+
+// kCorrupt if the file itself seems to be damaged.
+Result<Buffer> read_checked(Store& store, const std::string& key) {
+  constexpr int kMostReads = 3;
+  std::optional<Buffer> last;
+  for (int reads = 1;; ++reads) {
+    Result<Buffer> bytes = store.read_all(key);
+    if (!bytes) return bytes;
+    // The checksums of an index can be found only from its manifest.
+    if (key.ends_with(".index") && last && last->text() == bytes->text()) return bytes;
+    const Result<> intact =
+        key.ends_with(".index") ? damaged(key, "its reads differ") : check_copy(key, *bytes);
+    if (intact || reads == kMostReads) return intact.and_then([&] { return bytes; });
+    last = *bytes;
+  }
+}
+
 }  // namespace
 
 std::string aside(const RunId& run, const std::string& key) {
@@ -96,12 +120,13 @@ Result<bool> bring_back(Store& store, const RunId& run) {
   if (!keys) return fail(keys.error());
   for (const std::string& key : *keys) {
     const Result<bool> placed = write_in_folder(store, run, key, [&](const std::string& home) {
-      return store.read_all(aside(run, key)).and_then([&](const Buffer& bytes) {
+      return read_checked(store, aside(run, key)).and_then([&](const Buffer& bytes) {
         if (is_within(layout::steps_folder(run), home)) return store.put(home, {bytes});
         return store.create(home, {bytes}).map([](bool /*is_first*/) {});
       });
     });
-    if (!placed && placed.error().code == Code::kNotFound) continue;  // Another helper has moved it.
+    // Another helper has moved it. Or it is damaged, and must not be published in place of a good copy.
+    if (!placed && is_damage(placed.error())) continue;
     if (!placed || !*placed) return placed;
     if (const Result<> removed = store.remove(aside(run, key)); !removed) return fail(removed.error());
   }

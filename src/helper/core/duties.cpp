@@ -62,7 +62,7 @@ bool Duties::has_offer(const RunId& id) const {
 std::optional<Duty> Duties::to_move(const RunEntry& run, Concerns concerns) const {
   const Epoch& epoch = run.ledger;
   if (epoch.kind == EpochKind::kClosed) return std::nullopt;
-  if (concerns.to_close && !epoch.closed()) return Duty{.aim = Aim::kClose};
+  if (concerns.to_close && epoch.kind != EpochKind::kClosing) return Duty{.aim = Aim::kClose};
   if (concerns.to_resume && epoch.parked()) return Duty();
   if (pool_stops()) return std::nullopt;
   if (!epoch.closed() && node_.directory.is_to_close(run.declaration.id) &&
@@ -155,6 +155,8 @@ std::optional<Duty> Duties::to_post(const RunEntry& run) const {
 
 std::optional<Duty> Duties::to_leave(const RunEntry& run) const {
   if (!run.ledger.parked() || has_offer(run.declaration.id)) return std::nullopt;
+  // The hint is all that there is of a request to close it.
+  if (!run.closed() && node_.directory.is_to_close(run.declaration.id)) return std::nullopt;
   const RunRef hint = node_.directory.hint(run.declaration.id);
   if (!hint) return Duty{std::min(kBriefStay, idle_time_)};
   if (hint->ledger.number != run.ledger.number || !stands_by_for(run)) return std::nullopt;

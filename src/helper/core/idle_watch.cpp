@@ -2,6 +2,7 @@
 
 #include "common/protocol/keep_open.hpp"
 #include "common/store/results.hpp"
+#include "helper/ledger/placement.hpp"
 
 namespace tp {
 namespace {
@@ -18,11 +19,19 @@ IdleWatch::IdleWatch(Node& node, Members& members, Duration idle_time)
     if (request.runs.size() > KeepOpen::kMostRuns) return caller.refuse({Code::kInvalid, "too many runs"});
     for (const RunId& run : request.runs) {
       if (node_.directory.writable_run(run, caller.principal())) keep(run);
+      if (node_.directory.run(run)) continue;
+      // Without etcd's hints, only those that have opened it are sure to know the run.
+      for (const Identity& helper : choose_members(node_.directory, {.declaration = {.id = run}}, {}))
+        node_.rpc.tell(node_.peers.link(helper.address), Wanted{run, caller.principal().user});
     }
     caller.reply(NoReply{});
   });
   node_.rpc.serve<Wanted>(Access::kPoolKey, [this](const Wanted& notice, const Caller& /*caller*/) {
-    if (const auto member = current_member(notice.run)) members_.want(*member);
+    if (notice.by) {
+      if (node_.directory.writable_run(notice.run, {*notice.by})) keep(notice.run);
+    } else if (const auto member = current_member(notice.run)) {
+      members_.want(*member);
+    }
   });
   node_.rpc.serve<IsWanted>(Access::kPoolKey, [this](const IsWanted& question, const Caller& caller) {
     const auto member = current_member(question.run);

@@ -9,7 +9,8 @@ namespace tp {
 struct Wanted {
   static constexpr uint16_t kType = 83;
   RunId run;
-  MSGPACK_DEFINE(run)
+  std::optional<std::string> by;  // A user, if the sender does not know the run, and so has checked nothing.
+  MSGPACK_DEFINE(run, by)
 };
 
 struct IsWanted {

@@ -282,7 +282,8 @@ Task<Result<>> Keeper::hand_over(RunRef run, Duty duty, Tending& tending) {
       node_.loop.now() < tending.first_due + kChoosyTime)
     targets.ballast = ballast_for(*member);
   if (targets.ballast > 0) targets.patience = kTargetPatience;
-  const auto flush = [this](RunRef parked, const MergedLedger& ledger) {
+  const auto flush = [this](RunRef parked, const MergedLedger& ledger, bool is_away) {
+    if (is_away) return flush_aside(publishing_.assembler.flusher(), std::move(parked), ledger);
     return flush_unpublished(node_, publishing_.assembler.flusher(), std::move(parked), ledger);
   };
   const bool is_new = run->ledger.number == 0 && wishes_.contains(id) && wishes_.at(id).is_new;

@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kOpenTime = 3s;
 constexpr Duration kLongestEntry = 60s;
 constexpr Duration kHintTime = 300ms;
-constexpr Duration kLookForRemoval = RunLooks::kLongestRest + 200ms;  // Opening goes on without a store.
 constexpr size_t kEntriesAtOnce = 8;
 constexpr size_t kPacersAtOnce = 2;
 constexpr int64_t kCallsToOpen = 20;  // In turn, with some to spare.
@@ -35,6 +34,9 @@ std::vector<Address> in_turn(const Node& node, const RunId& run) {
   if (std::ranges::count(order, node.self.address) == 0) order.push_back(node.self.address);
   return order;
 }
+
+// Nothing else would end a parked run's stay soon, once its folder has gone.
+Task<> let_leave(Node& node, Members& members, RunId run) { co_await look_up(node, members, std::move(run)); }
 
 }  // namespace
 
@@ -66,9 +68,42 @@ void Opener::note_change(const RunId& run) {
   for (auto [place, end] = waiting_.equal_range(run.by_name()); place != end; ++place) place->second.ring();
 }
 
+RunRef Opener::candidate(const ArrangeRun& request) const {
+  const RunRef stored = node_.directory.run({request.run.name, request.run.run, request.stored});
+  return stored ? stored : node_.directory.find(request.run, request.removed);
+}
+
+bool Opener::lacks_proof(const ArrangeRun& request) const {
+  const RunRef known = request.declaration ? candidate(request) : nullptr;
+  return known && known->declaration.id.uid != request.stored;
+}
+
+Task<Result<>> Opener::prove(ArrangeRun& request, Instant& deadline) {
+  const Instant began = node_.loop.now();
+  while (lacks_proof(request)) {
+    const RunRef known = candidate(request);
+    const RunId& id = known->declaration.id;
+    const Inbox<Result<RunMarks>> looking = looks_.look({.run = id, .opened = known->ledger.opened});
+    const std::optional<Result<RunMarks>> found = co_await looking.within(kLongestEntry);
+    if (!found) co_return fail(Code::kUnavailable, "the store does not answer");
+    if (!*found) co_return fail(Code::kUnavailable, "{}", found->error().message);
+    if ((*found)->is_earlier_copy) co_return fail(earlier_copy_error(id));
+    if ((*found)->is_there) {
+      request.stored = id.uid;
+      continue;
+    }
+    request.removed.insert(id.uid);
+    if (known->ledger.parked()) scope_.spawn(let_leave(node_, members_, id));
+  }
+  deadline += node_.loop.now() - began;
+  // A stale request must not declare a name that has become free again.
+  co_return request.declaration && !candidate(request) ? pauses_.check() : Result<>();
+}
+
 Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) const {
   const bool late = node_.loop.now() >= deadline;
-  const RunRef known = node_.directory.find(request.run, request.removed);
+  if (lacks_proof(request)) return std::nullopt;
+  const RunRef known = candidate(request);
   const RunId& id = known ? known->declaration.id : request.run;
   const Principal who{request.user};
   const Result<RunRef> run =
@@ -84,19 +119,7 @@ Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
   const RunId id = declaration.id;
   ArrangeRun request{id, std::move(declaration), who.user};
   if (id.uid != RunUid::kUnknown) request.declaration.reset();
-  // A new job must not be answered from the ledger of an earlier run, whose folder has just been moved away.
-  if (const Result<RunRef> known = node_.directory.run_for(node_.directory.resolve(id), who);
-      known && request.declaration) {
-    const RunId& earlier = (*known)->declaration.id;
-    const Inbox<Result<RunMarks>> looking = looks_.look({earlier});
-    const std::optional<Result<RunMarks>> found = co_await looking.within(kLookForRemoval);
-    if (found && *found && !(*found)->is_there) request.removed = earlier.uid;
-    // Nothing else would end its stay soon.
-    if (request.removed == earlier.uid && (*known)->ledger.parked())
-      co_await look_up(node_, members_, earlier);
-  }
-  if (const RunRef known = node_.directory.find(request.run, request.removed))
-    keeper_.keep(known->declaration.id);
+  if (const RunRef known = candidate(request)) keeper_.keep(known->declaration.id);
   Result<RunRef> run = co_await pursue(std::move(request));
   // The other helpers are about to get its blocks.
   const Instant deadline = node_.loop.now() + kHintTime;
@@ -106,8 +129,10 @@ Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
 }
 
 Task<Result<RunRef>> Opener::pursue(ArrangeRun request) {
-  const Instant deadline = node_.loop.now() + kOpenTime;
+  Instant deadline = node_.loop.now() + kOpenTime;
   for (;;) {
+    const Result<> proved = co_await prove(request, deadline);
+    if (!proved) co_return fail(proved.error());
     if (Verdict reached = verdict(request, deadline)) co_return std::move(*reached);
     if (!node_.directory.loaded()) {
       co_await await_change(request.run, deadline);
@@ -134,15 +159,15 @@ Task<> Opener::reopen(RunId run) {
     removed_.note(request.run, outcome.error(), node_.loop.now());
 }
 
-// Succeeds once there is a verdict, whichever it is.
-Task<Result<>> Opener::delegate(const ArrangeRun& request, Instant deadline) {
+// Succeeds once there is a verdict, whichever it is, or the time is over.
+Task<Result<>> Opener::delegate(ArrangeRun& request, Instant deadline) {
   const std::vector<Address> order = in_turn(node_, request.run);
   const auto answers = std::make_shared<std::vector<Result<Arranged>>>();
   Instant turn_ends = node_.loop.now();
   Result<> outcome;
   size_t asked = 0;
   size_t failed = 0;
-  while (!verdict(request, deadline)) {
+  while (!verdict(request, deadline) && node_.loop.now() < deadline) {
     if (asked < order.size() && node_.loop.now() >= turn_ends) {
       if (asked > 0) node_.count("opening_passed_on");
       ArrangeRun passed = request;
@@ -156,7 +181,10 @@ Task<Result<>> Opener::delegate(const ArrangeRun& request, Instant deadline) {
     }
     co_await await_change(request.run, asked < order.size() ? std::min(turn_ends, deadline) : deadline);
     for (const Result<Arranged>& answer : std::exchange(*answers, {})) {
-      if (answer && answer->run) node_.directory.learn(*answer->run);
+      if (answer && answer->run) {
+        request.stored = answer->run->declaration.id.uid;
+        node_.directory.learn(*answer->run);
+      }
       if (answer && !answer->refusal) continue;
       if (answer) outcome = fail(Error{*answer->refusal, answer->message});
       ++failed;
@@ -164,7 +192,7 @@ Task<Result<>> Opener::delegate(const ArrangeRun& request, Instant deadline) {
       turn_ends = node_.loop.now();
     }
   }
-  co_return node_.directory.find(request.run, request.removed) ? Result<>() : outcome;
+  co_return candidate(request) ? Result<>() : outcome;
 }
 
 Task<> Opener::answer(ArrangeRun request, Caller caller) {
@@ -180,12 +208,14 @@ Task<> Opener::answer(ArrangeRun request, Caller caller) {
 }
 
 Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
-  const Instant deadline = node_.loop.now() + kOpenTime;
+  Instant deadline = node_.loop.now() + kOpenTime;
   const RunId name = request.run.by_name();
   for (;;) {
+    const Result<> proved = co_await prove(request, deadline);
+    if (!proved) co_return fail(proved.error());
     if (Verdict reached = verdict(request, deadline)) co_return std::move(*reached);
     const bool may_act = !gives_way(request);
-    if (const RunRef run = node_.directory.find(request.run, request.removed); may_act && run) {
+    if (const RunRef run = candidate(request); may_act && run) {
       keeper_.wake(run->declaration.id);
     } else if (may_act && node_.directory.loaded() && declaring_.insert(name).second) {
       const Result<> done = co_await enter(request, deadline);
@@ -210,7 +240,10 @@ bool Opener::gives_way(const ArrangeRun& request) {
 // recovered.
 Task<> Opener::give_way(ArrangeRun request) {
   const Instant began = node_.loop.now();
-  while (!verdict(request, Instant::max())) {
+  for (;;) {
+    // It only waits, so any run that appears will do.
+    if (const RunRef known = candidate(request)) request.stored = known->declaration.id.uid;
+    if (verdict(request, Instant::max())) break;
     Duration call{0};
     {
       const Semaphore::Permit permit = co_await pacing_.take();
@@ -231,7 +264,7 @@ Task<> Opener::give_way(ArrangeRun request) {
 }
 
 // The store decides which declaration counts.
-Task<Result<>> Opener::enter(ArrangeRun request, Instant deadline) {
+Task<Result<>> Opener::enter(ArrangeRun& request, Instant deadline) {
   const Semaphore::Permit permit = co_await entering_.take();
   if (node_.loop.now() >= deadline) co_return fail(Code::kUnavailable, "many runs are being opened");
   const Principal who{request.user};
@@ -251,6 +284,7 @@ Task<Result<>> Opener::enter(ArrangeRun request, Instant deadline) {
     co_return fail(found->error().code == Code::kNotFound && !request.declaration ? removed_error(request.run)
                                                                                   : found->error());
   const RunEntry& entry = **found;
+  request.stored = entry.declaration.id.uid;
   if (entry.closed() && request.declaration) co_return fail(closed_error(request.run));
   if (const Result<> same = check_same(entry.declaration, request.declaration); !same) co_return same;
   if (entry.ledger.number > 0) node_.count("run_brought_back");

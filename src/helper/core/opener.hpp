@@ -5,6 +5,7 @@
 
 #include "common/async/semaphore.hpp"
 #include "helper/core/keeper.hpp"
+#include "helper/core/pause_watch.hpp"
 #include "helper/core/removed_runs.hpp"
 #include "helper/core/run_looks.hpp"
 #include "helper/node/run_waker.hpp"
@@ -24,9 +25,12 @@ struct ArrangeRun {
   RunId run;
   std::optional<Declaration> declaration;  // Without one, `run` has a uid, and kClosed means removed.
   std::string user;
-  RunUid removed{};    // Of a run of that name which the pool may still have, and the store has not.
+  // The pool may still have runs of that name whose folders have gone. So a name leads only to a run that the
+  // store has shown since the open began.
+  RunUid stored{};
+  std::set<RunUid> removed;
   uint32_t ahead = 0;  // Helpers that were asked before this one, and may still be at work.
-  MSGPACK_DEFINE(run, declaration, user, removed, ahead)
+  MSGPACK_DEFINE(run, declaration, user, stored, removed, ahead)
 };
 
 class Opener final : public RunWaker {
@@ -45,21 +49,27 @@ class Opener final : public RunWaker {
 
   Task<> await_change(RunId run, Instant deadline);
   void note_change(const RunId& run);
+  // The run in the directory that the request may mean, if any.
+  [[nodiscard]] RunRef candidate(const ArrangeRun& request) const;
+  [[nodiscard]] bool lacks_proof(const ArrangeRun& request) const;
+  // Asks the store until no candidate is in doubt. That time is added to the deadline.
+  Task<Result<>> prove(ArrangeRun& request, Instant& deadline);
   // Nothing while there is work to do, or to wait for.
   [[nodiscard]] Verdict verdict(const ArrangeRun& request, Instant deadline) const;
   Task<Result<RunRef>> pursue(ArrangeRun request);
-  Task<Result<>> delegate(const ArrangeRun& request, Instant deadline);
+  Task<Result<>> delegate(ArrangeRun& request, Instant deadline);
   Task<> reopen(RunId run);
   Task<> answer(ArrangeRun request, Caller caller);
   Task<Result<RunRef>> arrange(ArrangeRun request);
   bool gives_way(const ArrangeRun& request);
   Task<> give_way(ArrangeRun request);
-  Task<Result<>> enter(ArrangeRun request, Instant deadline);
+  Task<Result<>> enter(ArrangeRun& request, Instant deadline);
 
   Node& node_;
   Members& members_;
   Keeper& keeper_;
   RunLooks& looks_;
+  PauseWatch pauses_{node_.loop};
   RemovedRuns removed_;
   std::map<RunId, Signal> delegated_;  // With the opens that wait behind the one at work.
   std::set<RunId> declaring_;

@@ -156,16 +156,37 @@ Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {
 Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
   const Instant deadline = node_.loop.now() + kCloseTime;
   const Instant stuck_from = node_.loop.now() + kStoreTime;
+  // The store says which run has the name. While it is down, the pool's newest is closed, but that is not
+  // known to be the one.
+  bool is_sure = request.run.uid != RunUid::kUnknown;
+  std::optional<Inbox<Result<RunId>>> naming;
   while (node_.loop.now() < deadline) {
+    if (!is_sure) {
+      if (!naming) naming = node_.in_store(Lane::kControl, identify_run, request.run.by_name());
+      const std::optional<Result<RunId>> named = co_await naming->until(stuck_from);
+      if (const Result<> fresh = pauses_.check(); !fresh) co_return fail(fresh.error());
+      if (named) naming.reset();
+      is_sure = named && *named;
+      if (is_sure && (*named)->uid != RunUid::kUnknown) {
+        if (!request.run.finds(**named)) co_return fail(Code::kUnavailable, "another run has that name now");
+        request.run = **named;
+      }
+    }
     const Result<RunRef> found = co_await find(request.run, who);
     if (!found) co_return fail(found.error());
     const RunRef& run = *found;
-    const RunId& id = run->declaration.id;
-    if (run->ledger.kind == EpochKind::kClosed) {
+    const RunId& id = request.run = run->declaration.id;
+    // Nothing more can be done for a run that is half closed until its folder is back.
+    std::optional<Result<bool>> is_there = true;
+    if (run->ledger.is_half_closed) {
+      const auto looking = node_.in_store(Lane::kControl, is_in_store, id);
+      is_there = co_await looking.until(deadline);
+    }
+    if (run->ledger.kind == EpochKind::kClosed || (is_there && !is_there->value_or(true))) {
       co_await flush_unended(node_, run);
       const auto recording = node_.in_store(Lane::kControl, record_closing, id, run->ledger);
       const std::optional<Result<>> recorded = co_await recording.until(deadline);
-      if (recorded && *recorded) co_return NoReply{};
+      if (recorded && *recorded && is_sure) co_return NoReply{};
     } else if (run->ledger.parked() && !has_a_quorum(node_.directory)) {
       co_return fail(Code::kInvalid, "closing an idle run takes {} active helpers; start another",
                      quorum_to_bear(node_.directory.failures()));
@@ -173,7 +194,7 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
       const Result<> known = co_await take_in(node_, members_, *run);
       if (!known) co_return fail(known.error());
       keeper_.close(id);
-    } else if (!run->closed()) {
+    } else if (run->ledger.kind != EpochKind::kClosing) {
       keeper_.close(id);
       // `rm --all` can then make the room for which the ledger may be waiting.
       const RunRef hint = node_.directory.hint(id);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "helper/core/keeper.hpp"
+#include "helper/core/pause_watch.hpp"
 #include "helper/core/view_check.hpp"
 #include "helper/ledger/rules.hpp"
 #include "helper/node/node.hpp"
@@ -34,6 +35,7 @@ class OperatorDesk {
   Members& members_;
   Keeper& keeper_;
   ViewCheck view_check_{node_};
+  PauseWatch pauses_{node_.loop};
   Scope scope_;
 };
 

@@ -3,6 +3,7 @@
 #include "common/store/results.hpp"
 #include "common/store/run_files.hpp"
 #include "helper/core/elders.hpp"
+#include "helper/ledger/chain.hpp"
 
 namespace tp {
 namespace {
@@ -22,15 +23,22 @@ Result<StepIndex> read_end(Store& store, const RunId& id, StepIndex last) {
 
 Result<RunMarks> read_run_marks(Store& store, const LookAtRun& request) {
   const RunId& id = request.run;
-  if (!request.with_marks)
-    return is_in_store(store, id).map([](bool is_there) { return RunMarks{is_there}; });
+  if (!request.with_marks) {
+    return is_in_store(store, id).and_then([&](bool is_there) {
+      return is_earlier_copy(store, id, is_there ? request.opened : 0).map([&](bool is_copy) {
+        return RunMarks{.is_there = is_there, .is_earlier_copy = is_copy};
+      });
+    });
+  }
   const Result<RunInfo> info = read_run_info(store, id);
   if (!info) return info.error().code == Code::kNotFound ? Result<RunMarks>() : fail(info.error());
+  RunFolder folder(store, id);
   // In this order, since the marks are made in the other.
-  const Result<bool> closed = has_file(store, layout::closed(id));
-  const Result<bool> finished = closed.and_then([&](bool) { return has_file(store, layout::finished(id)); });
+  const Result<bool> closed = has_file(folder, layout::closed(id));
+  const Result<bool> finished = closed.and_then([&](bool) { return has_file(folder, layout::finished(id)); });
   if (!finished) return fail(finished.error());
-  const Result<StepIndex> end = *finished && request.last ? read_end(store, id, *request.last) : 0;
+  const Result<StepIndex> end = *finished && request.last ? read_end(folder, id, *request.last) : 0;
+  if (!end && is_removal(end.error())) return RunMarks();
   return end.map([&](StepIndex past) { return RunMarks{true, info->owner, *closed, *finished, past}; });
 }
 
@@ -42,16 +50,27 @@ RunLooks::RunLooks(Node& node) : node_(node) {
   });
 }
 
-// Any helper will do. These are likely to be connected, and every helper picks the same.
-std::optional<Identity> RunLooks::reader_of(const RunId& run) const {
-  if (const RunRef entry = node_.directory.run(run)) {
-    for (const Identity& member : entry->ledger.members) {
-      if (node_.directory.is_active(member.incarnation)) return member;
-    }
-  }
+// Any helpers will do, so long as there is one more than may fail. The first is likely to be connected, and
+// every helper picks the same. This one is second at the latest.
+std::vector<Identity> RunLooks::readers_of(const RunId& run) const {
+  std::vector<Identity> readers;
+  const auto add = [&](const Identity& helper) {
+    if (readers.size() <= node_.directory.failures() &&
+        std::ranges::count(readers, helper.incarnation, &Identity::incarnation) == 0)
+      readers.push_back(helper);
+  };
+  const auto add_active = [&](const Identity& helper) {
+    if (!node_.directory.is_active(helper.incarnation)) return;
+    add(helper);
+    add(node_.self);
+  };
+  if (const RunRef entry = node_.directory.run(run)) std::ranges::for_each(entry->ledger.members, add_active);
+  if (readers.size() > node_.directory.failures()) return readers;
   const std::vector<Identity> elders = choose_elders(node_.directory);
-  if (elders.empty()) return std::nullopt;
-  return elders[static_cast<uint64_t>(run.uid) % elders.size()];
+  for (size_t i = 0; i < elders.size(); ++i)
+    add_active(elders[(static_cast<uint64_t>(run.uid) % elders.size() + i) % elders.size()]);
+  add(node_.self);
+  return readers;
 }
 
 Inbox<Result<RunMarks>> RunLooks::look(LookAtRun request) {
@@ -60,19 +79,24 @@ Inbox<Result<RunMarks>> RunLooks::look(LookAtRun request) {
   return found;
 }
 
-// A late reader may have a hung mount, and callers that hear nothing take the run to be there. So this helper
-// then looks too, and the first to succeed answers.
+// A late reader may have a hung mount. So the next then looks too, and the first to succeed answers.
 Task<> RunLooks::pursue(LookAtRun request, Done done) {
-  const std::optional<Identity> reader = reader_of(request.run);
-  if (!reader || reader->incarnation == node_.self.incarnation) co_return enqueue(request, std::move(done));
+  const std::vector<Identity> readers = readers_of(request.run);
   const Inbox<Result<RunMarks>> answers(node_.loop);
-  node_.rpc.call(node_.peers.link(reader->address), request, {kLongestTurnOfReader}, answers.sink());
-  const std::optional<Result<RunMarks>> early = co_await answers.within(kReaderAnswersWithin);
-  if (early && *early) co_return done(*early);
-  enqueue(request, answers.sink());
-  Result<RunMarks> found = co_await answers;
-  if (!found && !early) found = co_await answers;
-  done(found);
+  for (size_t asked = 0, failed = 0;;) {
+    if (asked < readers.size()) {
+      const Identity& reader = readers[asked++];
+      if (reader.incarnation == node_.self.incarnation) {
+        enqueue(request, answers.sink());
+      } else {
+        node_.rpc.call(node_.peers.link(reader.address), request, {kLongestTurnOfReader}, answers.sink());
+      }
+    }
+    const Instant turn_ends =
+        asked < readers.size() ? node_.loop.now() + kReaderAnswersWithin : Instant::max();
+    const std::optional<Result<RunMarks>> found = co_await answers.until(turn_ends);
+    if (found && (*found || ++failed == readers.size())) co_return done(*found);
+  }
 }
 
 void RunLooks::enqueue(const LookAtRun& request, Done done) {

@@ -13,7 +13,8 @@ struct RunMarks {
   bool is_closed = false;
   bool is_finished = false;
   StepIndex end = 0;  // Past its last published step, if it is finished and the look names a last step.
-  MSGPACK_DEFINE(is_there, owner, is_closed, is_finished, end)
+  bool is_earlier_copy = false;  // If the look names an epoch, and has no marks.
+  MSGPACK_DEFINE(is_there, owner, is_closed, is_finished, end, is_earlier_copy)
 };
 
 struct LookAtRun {
@@ -22,8 +23,9 @@ struct LookAtRun {
   RunId run;
   bool with_marks = false;
   std::optional<StepIndex> last;  // As a writer says.
+  uint64_t opened = 0;            // As in Epoch.
   auto operator<=>(const LookAtRun&) const = default;
-  MSGPACK_DEFINE(run, with_marks, last)
+  MSGPACK_DEFINE(run, with_marks, last, opened)
 };
 
 class RunLooks {
@@ -32,13 +34,13 @@ class RunLooks {
 
   explicit RunLooks(Node& node);
 
-  // If the other helper fails or is silent, this one looks itself.
+  // If the first reader fails or is silent, others look too.
   Inbox<Result<RunMarks>> look(LookAtRun request);
 
  private:
   using Done = std::function<void(const Result<RunMarks>&)>;
 
-  [[nodiscard]] std::optional<Identity> reader_of(const RunId& run) const;
+  [[nodiscard]] std::vector<Identity> readers_of(const RunId& run) const;
   Task<> pursue(LookAtRun request, Done done);
   void enqueue(const LookAtRun& request, Done done);
   Task<> serve(LookAtRun request);

@@ -8,6 +8,7 @@ namespace {
 using State = RunProgress::State;
 
 constexpr Duration kGathering = 2ms;
+constexpr Duration kLookAgain = 10ms;
 constexpr Duration kLookUpTime = 500ms;
 constexpr Duration kStoreRest = 10s;
 constexpr Duration kFinishTime = 1s;
@@ -88,6 +89,10 @@ Task<> WritersDesk::serve(RunId id) {
         scope_.spawn(answer_from_store(request, caller));
         continue;
       }
+      if (progress && (has_ended(*progress) || finished_.contains(id)) && request.visit.leaving) {
+        scope_.spawn(answer_once_closed(id, caller, *progress));
+        continue;
+      }
       answer(request, caller, progress);
     }
     if (progress && has_ended(*progress)) scope_.spawn(close_as_finished(id, progress->published));
@@ -109,7 +114,20 @@ Task<> WritersDesk::answer_from_store(CheckRun request, Caller caller) {
   Result<RunProgress> progress = progress_of(**stored, request.run, caller.principal());
   const RunRef run = node_.directory.run(request.run);
   if (progress && progress->state == State::kAsleep && run && run->closed()) progress->state = State::kClosed;
+  if (progress && (*stored)->is_finished && !(*stored)->is_closed)
+    co_return co_await answer_once_closed(request.run, caller, *progress);
   answer(request, caller, progress);
+}
+
+// A writer that hears of the end may move the folder at once, which should then have all of the run.
+Task<> WritersDesk::answer_once_closed(RunId id, Caller caller, RunProgress progress) {
+  for (const Instant limit = node_.loop.now() + kFinishTime; node_.loop.now() < limit;) {
+    co_await sleep(node_.loop, kLookAgain);
+    const Inbox<Result<RunMarks>> looking = looks_.look({id, true});
+    const std::optional<Result<RunMarks>> found = co_await looking.until(limit);
+    if (!found || !*found || !(*found)->is_there || (*found)->is_closed) break;
+  }
+  caller.reply(progress);
 }
 
 Task<Result<RunProgress>> WritersDesk::look_and_end(RunId id, Survey survey, std::optional<StepIndex> last,
@@ -137,7 +155,11 @@ Task<Result<RunProgress>> WritersDesk::look(RunId id, Survey survey, bool in_sto
   if (run && run->closed()) co_return RunProgress{.state = State::kClosed};
   if (!run || run->ledger.parked()) co_return RunProgress{.state = State::kAsleep};
   node_.count("roll_calls");
-  co_return co_await roll_call_.take(run, std::move(survey));
+  Result<RunProgress> progress = co_await roll_call_.take(run, survey);
+  // Its assembler has missed the folder, which may be back by now.
+  if (!in_store && progress && progress->problem == removed_error(id).message)
+    progress = co_await look(std::move(id), std::move(survey), true);
+  co_return progress;
 }
 
 // A failure is mended by the next call, or by close_when_published().

@@ -35,6 +35,7 @@ class WritersDesk {
 
   void take(const CheckRun& request, const Caller& caller);
   Task<> serve(RunId id);
+  Task<> answer_once_closed(RunId id, Caller caller, RunProgress progress);
   Task<> answer_from_store(CheckRun request, Caller caller);
   Task<Result<RunProgress>> look_and_end(RunId id, Survey survey, std::optional<StepIndex> last,
                                          bool in_store);

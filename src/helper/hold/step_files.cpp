@@ -73,6 +73,7 @@ Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::
   std::vector<std::vector<PackEntry>> entries(files->size());
   const Result<> read = store.overlap(files->size(), [&](size_t pack) {
     return wanted_entries(store, key_of(pack), wanted).map([&](std::vector<PackEntry> some) {
+      std::erase_if(some, [&](const PackEntry& entry) { return !entry.fits_in((*files)[pack].size); });
       entries[pack] = std::move(some);
     });
   });

@@ -30,11 +30,12 @@ Result<> bequeath(Store& store, const HelperId& member, const LedgerPart& copy) 
     states.emplace_back(std::move(state));
   }
   // Members that do this at once write the same.
-  Epoch next = successor_of(copy.epoch, copy.epoch.closed() ? EpochKind::kClosed : EpochKind::kParked, false);
+  Epoch next = successor_of(copy.epoch, EpochKind::kParked, false);
+  next.is_half_closed = copy.epoch.closed();
   next.id = ConfigId{checksum(bytes_of(serialize(copy.epoch.id))) | 1U};
   next.pool = copy.epoch.pool;
   return write_snapshot(store, copy.run, next.snapshot,
-                        to_snapshot(merge_states(states, copy.epoch.quorum())))
+                        to_snapshot(merge_states(states, copy.epoch.quorum())), next.opened)
       .and_then([&] { return record_epoch(store, copy.run, next); });
 }
 

@@ -102,7 +102,7 @@ Result<> mark_stored(Store& store, const RunId& run, const Result<RunInfo>& info
       return back;
   }
   if (!snapshot && !is_damage(snapshot.error())) return fail(snapshot.error());
-  if (epoch.closed()) {
+  if (epoch.kind == EpochKind::kClosed) {
     const Result<> closed = has_file(folder, layout::closed(run)).and_then([&](bool is_marked) {
       if (is_marked) return folder.sync(layout::run_folder(run));
       return mark_closed(store, run, {epoch.snapshot, snapshot ? snapshot->published : 0});
@@ -111,6 +111,29 @@ Result<> mark_stored(Store& store, const RunId& run, const Result<RunInfo>& info
   }
   return info && snapshot && snapshot->blocks.empty() ? clear_mark(store, entry_of(*info, epoch))
                                                       : Result<>();
+}
+
+// Steps are published in order, so one that is proved to be vouches for those before it. A file's name proves
+// nothing, and no step's votes go on another's word.
+Result<StepIndex> count_proven(Store& store, const RunId& run, const MergedLedger& ledger) {
+  RunFolder folder(store, run);
+  const auto manifests = list_numbered(folder, layout::manifest_folder(run));
+  if (!manifests) return fail(manifests.error());
+  StepIndex count = ledger.published;
+  for (auto last = manifests->rbegin(); last != manifests->rend() && last->first >= count; ++last) {
+    // No assembler will look at the last step again.
+    const Result<bool> published = tidy_if_published(store, {run, last->first});
+    if (!published) return fail(published.error());
+    if (*published) count = last->first + 1;
+  }
+  std::optional<StepIndex> judged;
+  for (const Vote& vote : ledger.votes) {
+    if (vote.step + 1 >= count || std::exchange(judged, vote.step) == vote.step) continue;
+    const Result<StepVerdict> verdict = judge_step(folder, vote.step);
+    if (!verdict) return fail(verdict.error());
+    if (!verdict->lets_copies_go()) return vote.step;
+  }
+  return count;
 }
 
 }  // namespace
@@ -125,15 +148,34 @@ Result<StoredRun> read_run(Store& store, const RunId& run) {
     Result<Epoch> head = head_in_folder(folder, id);
     if (!head) return fail(try_again_if_removed(head.error()));
     stored.head = std::move(*head);
-    if (stored.head.parked()) return stored;  // Its successor is created in the folder, or not at all.
+    if (stored.head.kind == EpochKind::kClosed || stored.head.number == 0) return stored;
   }
   Result<Epoch> later = highest_link(store, aside(id, layout::epoch_folder(id)));
   if (!later) return fail(later.error());
   if (later->number <= stored.head.number) return stored;
+  if (!stored.is_removed() && stored.head.parked()) {  // Its successor was created in another folder.
+    stored.has_copy_in_place = true;
+    stored.info = fail(Code::kNotFound, "{}", earlier_copy_error(id).message);
+  }
   stored.head = std::move(*later);
   if (stored.is_removed()) return stored;
   std::ignore = bring_back(store, id);  // Or else an assembler does.
   return record_epoch(store, id, stored.head).map([&] { return std::move(stored); });
+}
+
+Result<bool> is_earlier_copy(Store& store, const RunId& run, uint64_t opened) {
+  if (opened <= 1) return false;
+  return list_numbered(store, layout::epoch_folder(run)).map([&](const auto& links) {
+    return !links.empty() && links.rbegin()->first < opened;
+  });
+}
+
+Error earlier_copy_error(const RunId& run) {
+  return {
+      Code::kConflict,
+      fmt::format("{} is an earlier copy of a run that has gone on under that name. Give its folder another "
+                  "name. Or wait until that run has left the pool, and delete {} in the store",
+                  to_string(run), aside(run, layout::home_folder(run)))};
 }
 
 Result<> check_pool(const RunId& run, const Epoch& head, const PoolName& pool) {
@@ -147,6 +189,7 @@ Result<> check_pool(const RunId& run, const Epoch& head, const PoolName& pool) {
 Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool) {
   Result<StoredRun> stored = read_run(store, run);
   if (!stored) return fail(stored.error());
+  if (stored->has_copy_in_place) return fail(Code::kConflict, "{}", stored->info.error().message);
   if (stored->is_removed()) return fail(Code::kNotFound, "the pool has no run {}", to_string(run));
   if (!stored->info) return fail(stored->info.error());
   std::ignore = bring_back(store, stored->info->declaration.id);  // A full store must not fail a listing.
@@ -159,7 +202,9 @@ Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool
 Result<> record_epoch(Store& store, const RunId& run, const Epoch& epoch) {
   const Result<RunInfo> info = read_run_info(store, run);
   if (!info && !is_damage(info.error())) return fail(info.error());
-  const bool is_away = !info && info.error().code == Code::kNotFound;
+  const Result<bool> is_copy = info ? is_earlier_copy(store, run, epoch.opened) : false;
+  if (!is_copy) return fail(is_copy.error());
+  const bool is_away = *is_copy || (!info && info.error().code == Code::kNotFound);
   const std::string home = layout::epoch(run, epoch.number);
   const std::string key = is_away ? aside(run, home) : home;
   if (epoch.parked() && !is_away) {
@@ -174,6 +219,7 @@ Result<> record_epoch(Store& store, const RunId& run, const Epoch& epoch) {
   const auto put = [&](const std::string& place) {
     return store.put(place, {wrap(FileKind::kEpoch, epoch)});
   };
+  if (*is_copy) return put(key);
   return write_run_file(store, run, home, put).map([](bool /*is_home*/) {});
 }
 
@@ -197,7 +243,13 @@ Result<Epoch> create_epoch(Store& store, const RunEntry& run, const Epoch& next)
     return next.parked() ? Result<>() : mark_open(store, resumed);
   });
   if (!marked) return fail(marked.error());
-  Result<Epoch> first = first_of(folder, key, FileKind::kEpoch, next);
+  // A link that has left with the folder is decided all the same.
+  Result<Epoch> first = fail(removed_error(id));
+  const Result<> written = folder.write(key, [&] {
+    first = first_of(store, key, FileKind::kEpoch, next);
+    return first.map([](const Epoch& /*link*/) {});
+  });
+  if (!written && !(first && is_folder_store(store).value_or(false))) return fail(written.error());
   if (first && !first->parked() && run.ledger.snapshot > 0)
     std::ignore = clear_mark(store, run);  // Or else a listing does.
   return first;
@@ -207,9 +259,15 @@ Result<> mark_finished(Store& store, const RunId& run) {
   return create_file(store, run, layout::finished(run), {});
 }
 
-Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, LedgerSnapshot snapshot) {
+Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, LedgerSnapshot snapshot,
+                        uint64_t opened) {
   snapshot.pool = later_release();
-  return create_file(store, run, layout::ledger(run, number), {wrap(FileKind::kLedgerSnapshot, snapshot)});
+  const std::string key = layout::ledger(run, number);
+  const Buffers contents{wrap(FileKind::kLedgerSnapshot, snapshot)};
+  return is_earlier_copy(store, run, opened).and_then([&](bool is_copy) {
+    if (is_copy) return store.create(aside(run, key), contents).map([](bool /*is_first*/) {});
+    return create_file(store, run, key, contents);
+  });
 }
 
 Result<MergedLedger> read_snapshot(Store& store, const RunId& run, uint64_t number) {
@@ -218,15 +276,9 @@ Result<MergedLedger> read_snapshot(Store& store, const RunId& run, uint64_t numb
 }
 
 Result<MergedLedger> catch_up(Store& store, const RunId& run, MergedLedger ledger) {
-  const Result<StepIndex> published = count_published(store, run);
-  if (!published) return fail(published.error());
-  if (*published <= ledger.published) return ledger;
-  const Result<bool> is_there = is_in_store(store, run);  // They may be the manifests of a namesake.
-  if (!is_there || !*is_there) return is_there.map([&](bool /*no*/) { return std::move(ledger); });
-  if (const Result<> synced = store.sync(layout::manifest_folder(run)); !synced) return fail(synced.error());
-  // No assembler will look at the last step again. A damaged manifest must not stop the run.
-  const Result<bool> tidied = tidy_if_published(store, {run, *published - 1});
-  if (!tidied && tidied.error().code != Code::kCorrupt) return fail(tidied.error());
+  const Result<StepIndex> published = count_proven(store, run, ledger);
+  if (!published && !is_removal(published.error())) return fail(published.error());
+  if (!published || *published <= ledger.published) return ledger;
   ledger.published = *published;
   ledger.problem = {};
   std::erase_if(ledger.votes, [&](const Vote& vote) { return vote.step < *published; });

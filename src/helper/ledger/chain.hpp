@@ -11,11 +11,17 @@ namespace tp {
 struct StoredRun {
   Result<RunInfo> info;  // kNotFound if the run is not in the store, and otherwise at worst kCorrupt.
   Epoch head;            // It is durable.
+  bool has_copy_in_place = false;  // The run is away, and an earlier copy of it has its name.
 
   [[nodiscard]] bool is_removed() const { return !info && info.error().code == Code::kNotFound; }
 };
 // kConflict if an earlier release has left the run with members, or it has them under another name.
 Result<StoredRun> read_run(Store& store, const RunId& run);
+
+// A copy of an idle run has its uid. True if the folder is such a copy, from before the ledger was taken out
+// of the store in the epoch `opened`: that link is created in the folder itself.
+Result<bool> is_earlier_copy(Store& store, const RunId& run, uint64_t opened);
+Error earlier_copy_error(const RunId& run);
 
 // kConflict if `head` has members in a pool of another name.
 Result<> check_pool(const RunId& run, const Epoch& head, const PoolName& pool);
@@ -32,12 +38,13 @@ Result<> mark_finished(Store& store, const RunId& run);
 
 // A snapshot is data, and decides nothing. Racing drivers may offer different ones for one number. Each has
 // all that was chosen, and the first stays.
-Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, LedgerSnapshot snapshot);
+Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, LedgerSnapshot snapshot,
+                        uint64_t opened = 0);
 // Snapshot 0 is empty.
 Result<MergedLedger> read_snapshot(Store& store, const RunId& run, uint64_t number);
 
-// Raises `published` to the count of durable manifests, for a ledger that may have lost track of them. Tidies
-// the last of them.
+// Raises `published` to the count of steps that are durably published, for a ledger that may have lost track
+// of them. Tidies the last of them.
 Result<MergedLedger> catch_up(Store& store, const RunId& run, MergedLedger ledger);
 
 }  // namespace tp

@@ -169,9 +169,21 @@ Task<Result<Epoch>> Handover::make_offer(const Sealed& sealed) {
   if (!ledger) co_return fail(ledger.error());
   const bool quorum_is_lost = lost_a_quorum(from_, sealed.answered());
   if (aims_for_store()) {
-    const Result<bool> is_settled = co_await settle(*ledger);
+    // Without its folder nothing can be published, and that must still happen once the folder is back.
+    Result<bool> can_settle = true;
+    if (!from_.parked() && !ledger->votes.empty())
+      can_settle = co_await node_.in_store(Lane::kControl, is_in_store, id_);
+    if (!can_settle) co_return fail(can_settle.error());
+    Result<bool> is_settled = true;
+    if (*can_settle) {
+      is_settled = co_await settle(*ledger);
+    } else {
+      is_settled = co_await flush_(run_, *ledger, true);
+    }
     if (!is_settled) co_return fail(is_settled.error());
-    Epoch next = successor(closes() ? EpochKind::kClosed : EpochKind::kParked, quorum_is_lost);
+    const bool ends = closes() && *can_settle && !from_.is_half_closed;
+    Epoch next = successor(ends ? EpochKind::kClosed : EpochKind::kParked, quorum_is_lost);
+    next.is_half_closed = closes() && !ends;
     if (*is_settled) co_return co_await put_away(std::move(next), std::move(*ledger));
     node_.count("parking_found_work");
     const Result<> found = co_await targets_.find();
@@ -197,11 +209,11 @@ Task<Result<bool>> Handover::settle(const MergedLedger& ledger) {
       has_step_to_publish(run_->declaration, ledger.published, votes_in_step(ledger, ledger.published).size(),
                           !ledger.votes.empty(), terms_.aim == Aim::kStop);
   if (from_.parked() || ledger.votes.empty()) co_return true;
-  const Result<bool> is_there = co_await node_.in_store(Lane::kControl, is_in_store, id_);
-  if (!is_there || !*is_there) co_return is_there.map([](bool /*no*/) { return true; });
   if (is_complete && !ledger.problem.rests) co_return false;
-  const Result<bool> is_whole = co_await flush_(run_, ledger);
-  co_return is_whole.map([&](bool whole) { return !is_complete || ledger.problem.permanent || !whole; });
+  const Result<bool> is_whole = co_await flush_(run_, ledger, false);
+  co_return is_whole.map([&](bool whole) {
+    return !is_complete || ledger.problem.permanent || ledger.problem.is_damage || !whole;
+  });
 }
 
 Task<Result<Epoch>> Handover::put_away(Epoch next, MergedLedger ledger) {
@@ -213,13 +225,14 @@ Task<Result<Epoch>> Handover::put_away(Epoch next, MergedLedger ledger) {
     const Result<> marked = co_await node_.in_store(Lane::kControl, mark_finished, id_);
     if (!marked) co_return fail(marked.error());
     next.kind = EpochKind::kClosed;
+    next.is_half_closed = false;
   }
   if (next.closed()) ledger.visits.clear();
   if (terms_.aim == Aim::kRest) ledger.visits = keep_while_idle(std::move(ledger.visits));
-  if (ledger.problem.at_fault.empty() && !ledger.problem.permanent)
+  if (ledger.problem.at_fault.empty() && !ledger.problem.permanent && !ledger.problem.is_damage)
     ledger.problem = {};  // Its folder is away.
-  const Result<> written =
-      co_await node_.in_store(Lane::kControl, write_snapshot, id_, next.snapshot, to_snapshot(ledger));
+  const Result<> written = co_await node_.in_store(Lane::kControl, write_snapshot, id_, next.snapshot,
+                                                   to_snapshot(ledger), next.opened);
   co_return written.map([&] { return std::move(next); });
 }
 

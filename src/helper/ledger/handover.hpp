@@ -30,7 +30,7 @@ struct Bid {
 class Handover {
  public:
   // Has the records of these votes stored. False if some of the oldest step's are proved lost.
-  using Flush = std::function<Task<Result<bool>>(RunRef, const MergedLedger&)>;
+  using Flush = std::function<Task<Result<bool>>(RunRef, const MergedLedger&, bool is_folder_away)>;
   struct Terms {
     Aim aim = Aim::kMembers;
     Targets::Terms targets;

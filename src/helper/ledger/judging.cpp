@@ -17,7 +17,7 @@ bool may_follow(EpochKind from, EpochKind next) {
       //             parked open   closing closed
       /* parked  */ {true,  true,  true,   false},
       /* open    */ {true,  true,  true,   true},
-      /* closing */ {false, false, true,   true},
+      /* closing */ {true,  false, true,   true},
       /* closed  */ {false, false, false,  false},
   }};
   // clang-format on
@@ -77,7 +77,8 @@ bool store_judges(const Epoch& from, const Epoch& next) { return from.parked() |
 
 void check_link(const Epoch& from, const Epoch& next) {
   invariant(next.follows == from.number && next.number > from.number, "a link goes forward from its epoch");
-  invariant(may_follow(from.kind, next.kind), "a closed run stays closed");
+  invariant(may_follow(from.kind, next.kind) && (next.closed() || !from.closed()),
+            "a closed run stays closed");
   invariant(next.parked() ? next.members.empty()
                           : next.members.size() >= next.quorum() && next.members.size() <= next.names(),
             "an epoch has a quorum of members, or none");

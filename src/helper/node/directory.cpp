@@ -253,10 +253,10 @@ RunRef Directory::run(const RunId& id) const {
   return found == runs_.end() ? nullptr : found->second;
 }
 
-RunRef Directory::find(const RunId& id, RunUid other_than) const {
+RunRef Directory::find(const RunId& id, const std::set<RunUid>& other_than) const {
   RunRef newest;
   for (auto found = runs_.lower_bound(id); found != runs_.end() && id.finds(found->first); ++found) {
-    if (other_than != RunUid::kUnknown && found->first.uid == other_than) continue;
+    if (other_than.contains(found->first.uid)) continue;
     if (!newest || newest->sequence < found->second->sequence) newest = found->second;
   }
   return newest;

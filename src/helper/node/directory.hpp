@@ -65,7 +65,7 @@ class Directory {
     return known ? known->owner : "";
   }
   // The same, but an id without a uid finds the newest run of its name.
-  [[nodiscard]] RunRef find(const RunId& id, RunUid other_than = RunUid::kUnknown) const;
+  [[nodiscard]] RunRef find(const RunId& id, const std::set<RunUid>& other_than = {}) const;
   // What etcd has of the run, or null.
   [[nodiscard]] RunRef hint(const RunId& id) const;
   [[nodiscard]] bool is_to_close(const RunId& id) const { return hint(id) && hint(id)->is_to_close; }

@@ -31,12 +31,18 @@ struct Epoch {
   PoolName pool;             // That proposed it.
   bool has_backlog = false;  // Parked by a stop before a long row of steps with no field due.
   uint64_t folder = 0;       // layout::folder_hash() of the name under which its members know the run.
-  MSGPACK_DEFINE(number, kind, snapshot, follows, opened, id, members, failures, pool, has_backlog, folder)
+  // Parked in the middle of its closing, since its folder was away. It takes no blocks, and the next `close`
+  // goes on from there.
+  bool is_half_closed = false;
+  MSGPACK_DEFINE(number, kind, snapshot, follows, opened, id, members, failures, pool, has_backlog, folder,
+                 is_half_closed)
 
   [[nodiscard]] size_t names() const { return domains_to_bear(failures); }
   [[nodiscard]] size_t quorum() const { return quorum_to_bear(failures); }
   [[nodiscard]] bool parked() const { return !has_members(kind); }
-  [[nodiscard]] bool closed() const { return kind == EpochKind::kClosing || kind == EpochKind::kClosed; }
+  [[nodiscard]] bool closed() const {
+    return is_half_closed || kind == EpochKind::kClosing || kind == EpochKind::kClosed;
+  }
   [[nodiscard]] std::optional<int64_t> position_of(const HelperId& helper) const {
     const auto found = std::ranges::find(members, helper, &Identity::id);
     return found == members.end() ? std::nullopt : std::optional(found - members.begin());

@@ -2,12 +2,13 @@
 #pragma once
 
 #include "common/protocol/names.hpp"
-#include "common/store/run_folder.hpp"
+#include "common/store/step_verdict.hpp"
 
 namespace tp {
 
-// False if the step is not published. Otherwise its manifest is durable, and the files that it does not name
-// are gone, unless the step is damaged.
+// If the verdict lets copies go, the step's manifest is then durable, and its garbage is gone.
+Result<StepVerdict> judge_and_tidy(RunFolder& store, const StepName& step);
+// The same, and true if copies may go. False for a run that has left the store.
 Result<bool> tidy_if_published(Store& store, const StepName& step);
 
 // For a writer of a step that will never be published. True if the whole run is deleted. The step's folder

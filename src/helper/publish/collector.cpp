@@ -167,7 +167,9 @@ Task<Result<>> Collector::read_packs() {
     PackIndex index = co_await indexes;
     if (!index.second && index.second.error().code == Code::kCorrupt) continue;
     if (!index.second) co_return fail(index.second.error());
+    const uint64_t size = std::ranges::find(*files, index.first, &StoreEntry::name)->size;
     for (PackEntry& entry : *index.second) {
+      if (!entry.fits_in(size)) continue;  // Another pack may have it whole.
       const uint64_t turn = stats_bytes_ / kStatsBytesInATurn;
       take(index.first, std::move(entry));
       // Heavy indexes come faster than they are taken in, and many in a row would hold up every other run.

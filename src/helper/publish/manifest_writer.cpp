@@ -65,9 +65,15 @@ Result<> sweep_step(Store& store, const StepName& step) {
 
 }  // namespace
 
-// A namesake's manifest must not pass for this run's.
 Result<bool> find_published(Store& store, const StepName& step) {
-  return RunFolder(store, step.run).check().and_then([&] { return tidy_if_published(store, step); });
+  RunFolder folder(store, step.run);
+  const Result<StepVerdict> verdict = folder.check().and_then([&] { return judge_and_tidy(folder, step); });
+  if (verdict && verdict->kind == StepVerdict::Kind::kDamaged) {
+    return fail(Code::kConflict,
+                "the store is damaged: {}. The step's blocks are kept; remove {} to have them published",
+                verdict->damage, layout::manifest(step.run, step.step));
+  }
+  return verdict.map(&StepVerdict::lets_copies_go);
 }
 
 struct ManifestWriter::Job {

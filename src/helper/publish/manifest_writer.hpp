@@ -8,6 +8,7 @@
 namespace tp {
 
 // Blocks. True if the step's manifest is durable and its folder is tidy. kClosed if the run has been removed.
+// kConflict if the step is damaged, since another file then has its manifest's name.
 Result<bool> find_published(Store& store, const StepName& step);
 
 class ManifestWriter {

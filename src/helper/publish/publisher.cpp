@@ -215,8 +215,9 @@ void Publisher::note_problem(Result<Publication> publication) {
   const bool is_lost = publication && publication->kind == Publication::Kind::kLostBlocks;
   lost_since_ = is_lost ? lost_since_.value_or(node_.loop.now()) : std::optional<Instant>();
   const bool is_removed = !publication && publication.error().code == Code::kClosed;
-  problem.rests =
-      problem.permanent || is_removed || (is_lost && node_.loop.now() >= *lost_since_ + kSecondLook);
+  problem.is_damage = !publication && publication.error().code == Code::kConflict;
+  problem.rests = problem.permanent || problem.is_damage || is_removed ||
+                  (is_lost && node_.loop.now() >= *lost_since_ + kSecondLook);
   stuck_ = problem.permanent;
   member_->handle(member_event::Stalled{std::move(problem)});
   on_rest_();

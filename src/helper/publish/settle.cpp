@@ -44,6 +44,26 @@ Task<Result<bool>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, c
   co_return doomed.value_or(false) ? false : is_whole;
 }
 
+// Some of the records may have left with the folder, so it cannot look for them as a Collector does.
+Task<Result<bool>> flush_aside(Flusher& flusher, RunRef run, const MergedLedger& ledger) {
+  std::map<StepIndex, std::vector<const Vote*>> steps;
+  for (const Vote& vote : ledger.votes) steps[vote.step].push_back(&vote);
+  std::set<HelperId> failed;
+  for (const auto& [step, votes] : steps) {
+    const StepName name{run->declaration.id, step};
+    for (uint32_t round = 0;; ++round) {
+      const std::vector<HelperId> unheard =
+          co_await flusher.flush(flusher.plan(name, votes, failed, Need::kAwaited));
+      if (unheard.empty()) break;
+      failed.insert(unheard.begin(), unheard.end());
+      if (round < run->ledger.failures) continue;
+      co_return fail(Code::kUnavailable, "blocks of {} wait for helper {} to store them",
+                     run->declaration.step_name(step), unheard.front());
+    }
+  }
+  co_return true;
+}
+
 Task<> flush_unended(Node& node, RunRef run) {
   if (run->declaration.writers == 0) co_return;
   const HeldSteps question{run->declaration.id};

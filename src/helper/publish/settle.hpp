@@ -9,6 +9,8 @@ namespace tp {
 // store alone. A record that is proved lost holds up nothing, nor does one of a closed run that is being
 // deleted. False if the oldest step has such a record.
 Task<Result<bool>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, const MergedLedger& ledger);
+// The same while the run's folder is out of the store. The packs go aside.
+Task<Result<bool>> flush_aside(Flusher& flusher, RunRef run, const MergedLedger& ledger);
 
 // For a closed run of whole steps that was not finished: has the helpers that answer write the parts which no
 // ending names, so that they can be salvaged. None of those was acknowledged, so nothing here is a failure.

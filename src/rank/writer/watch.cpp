@@ -51,6 +51,12 @@ void Watch::skip_joining() {
   due_ = Instant::max();
 }
 
+void Watch::note_in_store() {
+  if (!doom_ || doom_->code != Code::kClosed) return;
+  if (failure_ && failure_->message == doom_->message) warning_ = failure_ = std::nullopt;
+  doom_.reset();
+}
+
 Duration Watch::notice_period() const {
   return std::clamp(kNoticePeriodForEachRank * static_cast<int64_t>(writers_), kLeastNoticePeriod,
                     kLongestNoticePeriod);

@@ -28,6 +28,8 @@ class Watch {
   [[nodiscard]] bool is_joining() const { return joining_; }
   // For a run that is finished, and so has no roster.
   void skip_joining();
+  // The run has been opened again, so it is in the store, whatever was heard before.
+  void note_in_store();
   // Another program has asked for this one's seat. It must not send.
   [[nodiscard]] bool is_turned_away() const { return turned_away_; }
   // The user has handed over a block.

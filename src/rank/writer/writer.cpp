@@ -72,6 +72,7 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   Run& run = known != runs_.end()
                  ? *known
                  : runs_.emplace_back(std::move(*checked), opened->handle, std::move(launch));
+  run.watch.note_in_store();
   if (opened->is_finished) run.watch.skip_joining();
   work_.notify_one();
   if (run.launch.is_alone()) return &run;

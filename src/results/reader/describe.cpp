@@ -120,6 +120,7 @@ Json describe(const RunInfo& run) {
   for (const FieldSpec& field : declaration.fields) fields[field.name] = describe(field);
   return {{"name", declaration.id.name},
           {"run", declaration.id.run},
+          {"uid", std::to_string(static_cast<uint64_t>(declaration.id.uid))},
           {"owner", run.owner},
           {"writers", declaration.writers > 0 ? Json(declaration.writers) : Json()},
           {"first_step", declaration.writers > 0 ? Json() : Json(declaration.first_step)},

@@ -7,7 +7,9 @@ namespace tp {
 Json describe(const Dataset& dataset) {
   Json steps = Json::array();
   for (const DatasetStep& step : dataset.steps) {
-    steps.push_back({{"run", step.run.id().run}, {"step", step.number}});
+    steps.push_back({{"run", step.run.id().run},
+                     {"uid", std::to_string(static_cast<uint64_t>(step.run.id().uid))},
+                     {"step", step.number}});
     steps.back().update(describe(step.label));
   }
   Json axes = Json::object();

@@ -25,6 +25,11 @@ tl::unexpected<Error> deleted_step(const RunId& run, int64_t number) {
   return fail(Code::kNotFound, "step {} of {} has been deleted", number, to_string(run));
 }
 
+// A follower must not take a run's removal for its end.
+tl::unexpected<Error> cut_off(const Error& error) {
+  return fail(is_removal(error) ? Error{Code::kConflict, error.message} : error);
+}
+
 // It keeps the store alive.
 std::shared_ptr<RunFolder> folder_in(std::shared_ptr<Store> store, const RunId& run) {
   struct Both {
@@ -146,7 +151,8 @@ Result<Run::SharedManifest> Run::manifest(StepIndex index) const {
   if (!known) return fail(known.error());
   const int64_t number = *known;
   Result<std::optional<Manifest>> stored = read_manifest(store_->whole_store(), declaration(), index);
-  if (!stored || !*stored) {
+  // In a bucket, the next run of the name has other keys.
+  if (!stored || !*stored || is_folder_store(*store_).value_or(true)) {
     if (const Result<> there = store_->check(); !there) return fail(there.error());
   }
   if (!stored) {
@@ -205,10 +211,10 @@ Result<int64_t> Run::wait(int64_t from, std::chrono::milliseconds timeout) const
   for (uint64_t polls = 0;; ++polls) {
     // In this order, so that a step published just before the close is not missed.
     const Result<bool> ended = closed();
-    if (!ended) return fail(ended.error());
+    if (!ended) return cut_off(ended.error());
     const Result<std::optional<int64_t>> found =
         first_published(from, *ended, polls % kPollsPerLookAhead == 0);
-    if (!found) return fail(found.error());
+    if (!found) return cut_off(found.error());
     if (const std::optional<int64_t>& number = *found) return *number;
     if (*ended) return fail(Code::kClosed, "{} is closed, and has no further step", to_string(id()));
 

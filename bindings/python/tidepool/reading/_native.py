@@ -200,8 +200,17 @@ class RunHandle:
             self.pointer = _handle(self, _run_close, _timeline_source, store.pointer, name, source_of)
         self.declared = _json(_run_json, self.pointer)
 
+    @staticmethod
+    def reopen(store: StoreHandle, name: str, run: str, uid: str) -> "RunHandle":
+        """That very run, and no later one of its name."""
+        handle = RunHandle(store, name, run)
+        if handle.declared["uid"] != uid:
+            raise errors.Closed(f"run {name}/{run} has been removed from the store since it was opened; "
+                                "open it anew")
+        return handle
+
     def __reduce__(self) -> tuple[Any, ...]:
-        return RunHandle, (self.store, self.declared["name"], self.declared["run"])
+        return RunHandle.reopen, (self.store, *(self.declared[key] for key in ("name", "run", "uid")))
 
     @_asks_store
     def steps(self) -> list[int]:

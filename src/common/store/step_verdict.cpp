@@ -1,0 +1,84 @@
+#include "common/store/step_verdict.hpp"
+
+#include <set>
+
+#include "common/format/layout.hpp"
+#include "common/store/deletions.hpp"
+#include "common/store/results.hpp"
+
+namespace tp {
+namespace {
+
+using Listing = std::vector<StoreEntry>;
+
+// How far the manifest points into each of its files.
+std::map<uint32_t, uint64_t> least_sizes(const Manifest& manifest) {
+  std::map<uint32_t, uint64_t> sizes;
+  const auto reach = [&](uint32_t file, uint64_t end) { sizes[file] = std::max(sizes[file], end); };
+  for (const FieldResult& field : manifest.fields) {
+    for (const StoredBlock& block : field.blocks) {
+      uint64_t end = block.offset;
+      for (const StoredChunk& chunk : block.chunks) end += chunk.size;
+      reach(block.file, end);
+    }
+  }
+  if (manifest.whole) reach(manifest.whole->index_file, manifest.whole->endings.end());
+  return sizes;
+}
+
+Result<> check_files(const RunId& run, const Manifest& manifest, const Listing& files) {
+  std::map<uint32_t, uint64_t> least = least_sizes(manifest);
+  for (uint32_t position = 0; const std::string& name : manifest.files) {
+    const auto found = std::ranges::lower_bound(files, name, {}, &StoreEntry::name);
+    if (found == files.end() || found->name != name || found->is_folder || found->size < least[position++])
+      return damaged(layout::step_file(run, manifest.step, name), "it is missing or cut short");
+  }
+  return {};
+}
+
+// A run that has only lost its declaration goes on.
+Result<> check_is_of_run(RunFolder& folder, const Manifest& manifest) {
+  const RunId& run = folder.run();
+  const std::string key = layout::manifest(run, manifest.step);
+  const Result<RunInfo> info = read_run_info(folder.whole_store(), run);
+  if (!info && info.error().code == Code::kNotFound) return fail(removed_error(run));
+  if (!info) return info.error().code == Code::kCorrupt ? Result<>() : fail(info.error());
+  const Result<> fits = check_manifest(info->declaration, manifest);
+  return fits ? fits : damaged(key, fits.error().message);
+}
+
+}  // namespace
+
+std::vector<std::string> names_other_than(const Listing& files, const std::vector<std::string>& kept) {
+  const std::set<std::string_view> named(kept.begin(), kept.end());
+  std::vector<std::string> others;
+  for (const StoreEntry& file : files) {
+    if (!file.is_folder && !named.contains(file.name)) others.push_back(file.name);
+  }
+  return others;
+}
+
+Result<StepVerdict> judge_step(RunFolder& folder, StepIndex step) {
+  using enum StepVerdict::Kind;
+  const RunId& run = folder.run();
+  // The listing shows whether this was the run's own.
+  const Result<std::optional<Manifest>> read = read_unchecked_manifest(folder.whole_store(), run, step);
+  if (!read && read.error().code == Code::kNotFound) return StepVerdict();
+  if (!read && read.error().code != Code::kCorrupt) return fail(read.error());
+  const Result<Listing> files = folder.list(layout::step_folder(run, step));
+  if (!files) return fail(files.error());
+  Result<> whole = read ? damaged(layout::manifest(run, step), "it is empty, but the step was not deleted")
+                        : fail(read.error());
+  if (read && *read) {
+    const Manifest& manifest = **read;
+    whole = check_files(run, manifest, *files).and_then([&] { return check_is_of_run(folder, manifest); });
+    if (whole) return StepVerdict{kWhole, {}, names_other_than(*files, manifest.files)};
+  }
+  if (whole.error().code != Code::kCorrupt) return fail(whole.error());
+  return read_marks(folder, run).map([&](const Marks& marks) {
+    return marks.cover(step) ? StepVerdict{kDeleted, {}, names_other_than(*files, {})}
+                             : StepVerdict{kDamaged, whole.error().message};
+  });
+}
+
+}  // namespace tp
