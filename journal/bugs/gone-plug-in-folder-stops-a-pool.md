@@ -1,0 +1,13 @@
+# A plug-in folder that has gone stops a local pool
+
+**Found by** the tester of the operator's tools.
+
+**How it shows.** After a kill or a reboot, `up` and `down` fail with "Run with --help for more information". Saved blocks stay in the
+helpers' folders, and the option cannot be unset.
+
+**Cause.** By reading: `helper` requires that `--plugin-dir` exists, and `up` quotes only the last line of its log
+(`operator/local/local_helpers.cpp`).
+
+**Not fixed.** No fix has been tried.
+
+**Test.** `test_up_starts_without_a_plugin_folder_that_has_gone_or_names_it` in `tests/open_bugs/test_setting_up.py` is expected to fail.

@@ -1,0 +1,11 @@
+# A helper under Slurm refuses `--domain`
+
+**Found by** the tester of installing and deploying.
+
+**How it shows.** The job ends at once with "At Most 1 required but received 2", so its helper cannot be put in a rack.
+
+**Cause.** `examples/slurm/helper.sh` always gives a `--domain` of its own.
+
+**Not fixed.** No fix has been tried.
+
+**Test.** `test_a_helper_under_slurm_takes_a_domain` in `tests/open_bugs/test_setting_up.py` is expected to fail.

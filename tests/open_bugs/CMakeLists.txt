@@ -1,0 +1,5 @@
+foreach(preloaded failing_accounts nfs_client)
+  add_library(${preloaded} MODULE ${preloaded}.c)
+  target_link_libraries(${preloaded} PRIVATE ${CMAKE_DL_LIBS})
+  set_target_properties(${preloaded} PROPERTIES C_VISIBILITY_PRESET default)
+endforeach()
