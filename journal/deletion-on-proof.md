@@ -19,7 +19,7 @@ The note keeps the ranges that count. That cannot go stale, since `rm` and expir
 
 Receipts lie in the source's folder, so a rename or an archive takes them along. Moving the whole note there was simpler, but a paused visit can overwrite it with an old one.
 A receipt is written after its window, from the manifest that won. That also serves windows of earlier releases. Written before, it would have had to bind rivals whose plans differ after an `rm`.
-The seeded test found the gap that this leaves, in seed 422: a crash before the receipt, and then a rename, published that window twice. So the folder also notes which window was begun last.
+The seeded test found the gap that this leaves, in seed 422: a crash before the receipt, and then a rename, published that window twice. So the folder also notes each window as it is begun.
 Seed 432 did the same with a deed that was decided and not yet done. With both fixed, 25,000 seeds passed.
 
 ## Grounds that can be withdrawn
@@ -42,3 +42,7 @@ A pool whose helpers and store are all on one machine has one clock.
 ## Orders
 
 A token's order is hedged, so two helpers may hold it. A deadline in it would need clocks, and a pause can follow its check. It names what its sender saw instead.
+
+## Cost
+
+With three helpers on three busy cores and a folder store, two runs each: dropping 1,000 tiny steps ended 3.8 and 4.8 s after the job, against 2.9 and 4.3 s before. 300 windows of one step ended 6.2 and 6.6 s after it, against 3.4 and 3.6 s. That was before a window's draft got a file of its own.

@@ -9,3 +9,5 @@
 **Test.** `tests/upkeep/test_clocks.py`, `Visit.LetsALaterStepShowThatOneWithAFalseDateIsOld` and `Model.*`.
 
 **Cost.** Four small calls from each helper every 30 s. A date that an earlier release wrote too low cannot be told from a true one.
+
+**Then** the tester of the fix found that a pool on one machine still dated steps by its own clock, or counted it once for each domain, and that a clock which had left went on counting. Witnesses at the helper's own address are now one clock, the store's also dates steps, and a helper with no witness forgets the former ones.

@@ -9,3 +9,5 @@
 **Test.** `test_archived_windows_are_not_published_again`, `test_its_windows_are_not_published_again_once_they_are_archived`, `Visit.KnowsWindowsWithoutReceiptsByTheStepsThatThePoolDeleted` and `Model.*`.
 
 **Cost.** New kinds of file. If an earlier release finished a run and deleted none of a window's steps, nothing shows that window once it is archived. It may then be published again, with the same values.
+
+**Then** the tester of the fix showed that an earlier release's `rm` left no digests. A renamed run now finds its windows by their uid (`Visit.FindsAnEarlierReleasesWindowsUnderTheRunsFormerName`). **Still open:** if such a run's windows are archived before this release has visited it, it looks like one that never had any, and they are published from the steps that `rm` left.

@@ -4,8 +4,8 @@
 
 **Cause.** A run is idle if its ledger lies in the store, and a run of windows has no ledger.
 
-**Fix.** It is idle when its source is, or has left the store. The reader finds the source by its uid.
+**Fix.** It is idle when its source is and no full window is due, or the source has left the store. Without the second condition, the tester of the fix saw a `follow` end early. The reader finds the source by its uid.
 
 **Test.** `test_windows_are_idle_when_their_run_is`.
 
-**Cost.** A few more requests for the state. A window that is still being computed when its source goes idle comes after such a `follow` has ended. To one who may not read the source, the windows stay open.
+**Cost.** A few more requests for the state. If the pool has stopped with windows due, they stay open until it or `tidepool upkeep` publishes those. To one who may not read the source, the windows stay open.

@@ -8,4 +8,4 @@
 
 **Test.** `Visit.DeletesNothingOnceItsRuleIsWithdrawn` withdraws the rule before each call in turn.
 
-**Cost.** About a dozen more calls in a visit that expires steps. In a store with no room for the two files the pool only reads the rules again, so a rule that finds room in the next moment can still come too late.
+**Cost.** About a dozen more calls in a visit that expires steps. In a store with no room for the two files the pool deletes one step at a time until there is, so one step can go late. At first all could, as the tester of the fix showed (`Visit.HeedsAWithdrawalForWhichItsOwnDeletionHasMadeRoom`).

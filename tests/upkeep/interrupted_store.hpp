@@ -11,10 +11,10 @@ namespace tp::upkeep {
 class InterruptedStore final : public Store {
  public:
   Result<> put(const std::string& key, const Buffers& contents) override {
-    return enter().map([&] { files[key] = join(contents); });
+    return enter_to_write().map([&] { files[key] = join(contents); });
   }
   Result<bool> create(const std::string& key, const Buffers& contents) override {
-    return enter().map([&] { return files.emplace(key, join(contents)).second; });
+    return enter_to_write().map([&] { return files.emplace(key, join(contents)).second; });
   }
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
     return enter().and_then([&]() -> Result<Buffer> {
@@ -51,10 +51,14 @@ class InterruptedStore final : public Store {
   int64_t calls_before = -1;
   std::function<void(InterruptedStore&)> interruption;
   bool is_down = false;
+  bool is_full = false;
   bool fails_once = false;
   bool hides_marks = false;  // As a listing may, while they are being merged.
 
  private:
+  Result<> enter_to_write() {
+    return enter().and_then([&] { return is_full ? fail(Code::kNoSpace, "full") : Result<>(); });
+  }
   Result<> enter() {
     if (calls_before-- == 0) interruption(*this);
     return is_down || std::exchange(fails_once, false) ? fail(Code::kUnavailable, "crashed") : Result<>();

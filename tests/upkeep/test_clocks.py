@@ -1,6 +1,7 @@
 """No one machine's time of day makes a step expire early, or keeps it."""
 
 import os
+import time
 
 import numpy as np
 import pytest
@@ -40,6 +41,42 @@ def test_the_oldest_helpers_machine_has_a_wrong_clock(make_drill, offset):  # no
     for run in write(site, [f"brief{n}" for n in range(12)], expire_after=6):
         wait_for_steps(run, [])
     assert [run.steps() for run in kept] == [[0]] * len(kept)
+
+
+@pytest.mark.parametrize("when_written, later", [("-60d", "+0"), ("+0", "+60d")])
+def test_a_pool_on_one_machine_asks_the_store(make_pool, tmp_path, when_written, later):
+    def set_clock(offset):
+        (tmp_path / "new").write_text(offset + "\n")
+        (tmp_path / "new").rename(tmp_path / "clock")
+        time.sleep(2.5)  # Helpers look for a jump each second.
+
+    (tmp_path / "clock").write_text("+0\n")
+    pool = make_pool(0)
+    pool.run("up", "--helpers", 3, env=os.environ | dict(
+        LD_PRELOAD=str(FAKETIME), FAKETIME_TIMESTAMP_FILE=str(tmp_path / "clock"), FAKETIME_NO_CACHE="1",
+        NO_FAKE_STAT="1", FAKETIME_DONT_FAKE_MONOTONIC="1"))
+    set_clock(when_written)
+    [kept] = write(pool, ["kept"], expire_after=MONTH)
+    set_clock(later)
+    pool.run("expire", "kept", "--after", "31d")
+    pool.run("close", "kept")  # It is visited.
+    time.sleep(2)
+    pool.run("upkeep", "kept")
+    assert kept.steps() == [0]
+
+
+def test_a_wrong_clock_that_has_left_keeps_no_step(make_drill):  # noqa: F811
+    site = make_drill(4, helpers_per_domain=3).site
+    stray = list(site.members.values())[-1]
+    stray.use_false_clock()
+    stray.set_clock("-60d")
+    site.drain([stray])
+    stray.start()
+    site.await_state(stray, "active")
+    time.sleep(1)
+    site.drain([stray])
+    for run in write(site, ["a", "b", "c"], expire_after=1):
+        wait_for_steps(run, [])
 
 
 def test_the_command_has_a_wrong_clock(shared_pool):

@@ -94,6 +94,11 @@ def test_dropped_snapshots_do_not_count_among_the_last_steps(shared_pool):
     wait_for_steps(tidepool.results(shared_pool.store)["restarts"], [4, 8, 9, 10])
 
 
+def test_snapshots_that_have_no_window_count_among_the_last_steps(shared_pool):
+    run = write(shared_pool, "undropped", range(6), static=True, field={"drop_snapshots": True}, keep_last=2)
+    wait_for_steps(run, [0, 4, 5])
+
+
 def test_blocks_that_can_be_salvaged_keep_their_run(shared_pool, tmp_path):
     with tidepool.connect(shared_pool.file) as client:
         sim = client.open("died", "0", fields={"u": Field((8,), "int32", 2)}, expire_after=0.001)

@@ -242,6 +242,8 @@ def test_windows_are_idle_when_their_run_is(pool, name):
     assert windows.state() == "open"
     pool.down()
     assert [step.number for step in windows.follow(timeout=20, until_idle=True)] == [0]
+    (pool.store / windows.name / f"0/manifests/{0:012}").unlink()  # As if it were still due.
+    assert windows.state() == "open"
 
 
 def test_a_damaged_manifest_may_ask_for_any_window(shared_pool):
@@ -304,6 +306,24 @@ def test_the_windows_of_a_removed_namesake_do_not_pass_for_a_new_run_s(pool):
     write(pool.up(), "again", range(4), lambda step, n: put_number(step, n + 10))
     wait_until(lambda: len(tidepool.results(pool.store).runs("again.over4")) == 2)
     assert closed_windows(pool.store, "again.over4")[0]["u_mean"][0] == 11.5
+
+
+def test_a_name_is_not_free_while_its_former_owners_windows_are_there(pool):
+    def job(user):
+        with tidepool.connect(pool.token(user)) as client:
+            sim = client.open("sea", user, writer=0, writers=1)
+            with sim.step(0) as step:
+                put_number(step, 0)
+            sim.finish(0)
+        closed_windows(pool.store, "sea.over4")
+        pool.run("upkeep", "sea")
+
+    job("daemon")
+    (pool.store / "sea").rename(pool.dir / "archived")
+    with pytest.raises(tidepool.Error, match="sea.over4"):
+        job("nobody")
+    (pool.store / "sea.over4").rename(pool.dir / "archived-windows")
+    job("root")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier run's windows keep the run's name")

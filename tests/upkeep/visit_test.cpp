@@ -103,6 +103,19 @@ TEST(Visit, DeletesNothingOnceItsRuleIsWithdrawn) {
             (std::set<Sight>{{{0, 1, 2}, false}, {{}, false}, {{}, true}}));
 }
 
+TEST(Visit, HeedsAWithdrawalForWhichItsOwnDeletionHasMadeRoom) {
+  InterruptedStore store = with_three_steps({}, {.after_seconds = 1});
+  store.is_full = true;
+  store.calls_before = 0;
+  store.interruption = [](InterruptedStore& same) {
+    same.is_full = same.files.contains(layout::step_file(kJet, 0, "all.pack"));
+    same.calls_before = same.is_full ? 0 : -1;
+    EXPECT_TRUE(same.is_full || set_expiry_of_run(same, kJet, {{}, 1}));
+  };
+  visit_while_it_moves(store, kJet, {5000, 5000, 3});
+  EXPECT_EQ(sight_of(run_in(store, kJet)), Sight({1, 2}, false));
+}
+
 TEST(Visit, AddsNoWindowOnceTheyAreClosed) {
   const auto close = [](const tp::Run& run) { EXPECT_TRUE(mark_closed(run.store(), run.id(), {})); };
   EXPECT_EQ(sights_after(with_three_steps({{2}, true}, {}), {"jet.over2", "0"}, close),
@@ -128,6 +141,46 @@ TEST(Visit, LeavesAMovedRunAndItsNamesakeAlone) {
     ASSERT_EQ(sight_of(namesake), Sight({0, 1, 2}, false));
     for (const int64_t step : {0, 1, 2}) EXPECT_EQ(first_cell(namesake.step(step).value(), "u"), 35);
   }
+}
+
+TEST(Visit, TakesNoWindowOfAnotherCopyForItsOwn) {
+  InterruptedStore store = with_three_steps({{2}, true}, {.keep_last = 1});
+  InterruptedStore backup = store;
+  ASSERT_EQ(catch_up(store), "");
+  store.move_folder("jet", "first-attempt");
+  store.files.merge(backup.files);
+  EXPECT_THAT(catch_up(store), ::testing::HasSubstr("another copy"));
+  EXPECT_EQ(sight_of(run_in(store, kJet)), Sight({0, 1, 2}, false));
+  store.move_folder("jet/0", "jet/1");
+  EXPECT_EQ(visit_while_it_moves(store, {"jet", "1", kJet.uid}, {}), "");
+  EXPECT_EQ(sight_of(run_in(store, {"jet.over2", "1"})), Sight({0, 2}, false));
+}
+
+TEST(Visit, FindsAnEarlierReleasesWindowsUnderTheRunsFormerName) {
+  InterruptedStore store = with_three_steps({{3}}, {});
+  ASSERT_EQ(catch_up(store), "");
+  RunInfo earlier = run_in(store, kJet).info();
+  earlier.knows_nesting = false;
+  store.files.at(layout::declaration(kJet)) = wrap(FileKind::kRunInfo, earlier);
+  store.move_folder("jet/0/windows", "never-written");
+  store.move_folder("jet/0", "jet/1");
+  EXPECT_EQ(visit_while_it_moves(store, {"jet", "1", kJet.uid}, {}), "");
+  EXPECT_THAT(store.list("jet.over3/1").value(), ::testing::IsEmpty());
+}
+
+TEST(Visit, WritesNothingOfAWindowWhereAllMayRead) {
+  const auto spy = [](InterruptedStore& store) {
+    for (const auto& [key, bytes] : store.files)
+      EXPECT_FALSE(key.starts_with('.') && bytes.text().find("u_mean") != std::string_view::npos) << key;
+  };
+  EXPECT_EQ(means_after(spy), std::set{kMeans});
+}
+
+TEST(Visit, SaysThatClosedWindowsKeepItFromCountingTheLastSteps) {
+  InterruptedStore store = with_three_steps({{2}, true}, {.keep_last = 1});
+  Visit(store, note_name(kJet), kJet).begin();
+  ASSERT_TRUE(mark_closed(store, run_in(store, {"jet.over2", "0"}).id(), {}));
+  EXPECT_THAT(catch_up(store), ::testing::HasSubstr("jet.over2 is closed"));
 }
 
 TEST(Visit, HandsARenamedRunOn) {

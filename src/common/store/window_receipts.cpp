@@ -26,6 +26,21 @@ Result<T> read_windows_file(Store& store, const std::string& key, FileKind kind)
   });
 }
 
+template <class T>
+Result<std::optional<T>> unless_absent(Result<T> value) {
+  if (!value && value.error().code == Code::kNotFound) return std::nullopt;
+  if (!value) return fail(value.error());
+  return std::move(*value);
+}
+
+std::string begun_key(const RunId& source, uint32_t length, uint64_t window) {
+  return receipt_key(source, length, window) + ".begun";
+}
+
+uint32_t length_in(const std::string& name) {
+  return std::strtoul(&name[name.find_last_not_of("0123456789") + 1], nullptr, 10);
+}
+
 }  // namespace
 
 Result<WindowsHomes> read_windows_homes(Store& store, const RunId& source) {
@@ -50,17 +65,24 @@ Result<> note_windows_home(Store& store, uint32_t length, const WindowsHome& hom
 
 Result<std::optional<WindowReceipt>> read_receipt(Store& store, const RunId& source, uint32_t length,
                                                   uint64_t window) {
-  auto receipt =
-      read_windows_file<WindowReceipt>(store, receipt_key(source, length, window), FileKind::kWindowReceipt);
-  if (!receipt && receipt.error().code == Code::kNotFound) return std::nullopt;
-  if (!receipt) return fail(receipt.error());
-  return std::move(*receipt);
+  return unless_absent(
+      read_windows_file<WindowReceipt>(store, receipt_key(source, length, window), FileKind::kWindowReceipt));
+}
+
+Result<std::optional<WindowsHome>> read_begun(Store& store, const RunId& source, uint32_t length,
+                                              uint64_t window) {
+  return unless_absent(
+      read_windows_file<WindowsHome>(store, begun_key(source, length, window), FileKind::kWindowsHome));
+}
+
+Result<> note_begun(Store& store, uint32_t length, uint64_t window, const WindowsHome& begun) {
+  return store.put(begun_key(begun.source, length, window), {wrap(FileKind::kWindowsHome, begun)});
 }
 
 Result<> write_receipt(Store& store, const RunId& source, uint32_t length, uint64_t window,
                        const WindowReceipt& receipt) {
   return store.create(receipt_key(source, length, window), {wrap(FileKind::kWindowReceipt, receipt)})
-      .map([](bool /*is_first*/) {});
+      .and_then([&](bool /*is_first*/) { return store.remove(begun_key(source, length, window)); });
 }
 
 Result<uint64_t> count_receipted(Store& store, const RunId& source, uint32_t length) {
@@ -82,8 +104,7 @@ Result<std::vector<std::string>> receipt_folders(Store& store, const RunId& sour
 
 // Either of its names may have been cut, or have got a suffix.
 Result<std::optional<RunId>> find_source_of_windows(Store& store, const RunId& windows) {
-  const auto length = static_cast<uint32_t>(
-      std::strtoul(&windows.name[windows.name.find_last_not_of("0123456789") + 1], nullptr, 10));
+  const uint32_t length = length_in(windows.name);
   Result<std::optional<RunId>> source;
   const auto try_run = [&](const RunId& name) {
     const Result<RunId> run = identify_run(store, name);
@@ -104,6 +125,32 @@ Result<std::optional<RunId>> find_source_of_windows(Store& store, const RunId& w
       search(layout::name_folder(name), [&](const std::string& run) { try_run({name, run}); });
   });
   return source;
+}
+
+Result<bool> has_window_due(Store& store, const RunId& source, const Declaration& windows) {
+  const std::vector<int64_t>& first = windows.attributes.at(kFirstWindowAttribute).integers;
+  return count_published(store, windows.id).and_then([&](StepIndex published) {
+    const uint64_t next = (first.empty() ? 0 : first.front()) + published;
+    return has_file(store, layout::manifest(source, (next + 1) * length_in(windows.id.name) - 1));
+  });
+}
+
+Result<> check_no_former_windows(Store& store, const std::string& name, const std::string& user) {
+  const Result<std::vector<StoreEntry>> entries =
+      has_file(store, layout::owner(name)).and_then([&](bool is_taken) {
+        return is_taken ? std::vector<StoreEntry>() : store.list("");
+      });
+  if (!entries) return fail(entries.error());
+  for (const StoreEntry& entry : *entries) {
+    const std::string other = layout::unescape(entry.name).value_or("");
+    if (other != name_of_windows(name, length_in(other))) continue;
+    const Result<std::string> owner = read_owner(store, other);
+    if (!owner && !is_damage(owner.error())) return fail(owner.error());
+    if (owner.value_or(user) == user) continue;
+    return fail(Code::kDenied, "the name '{}' is not free, since the store still has another user's '{}'",
+                name, other);
+  }
+  return {};
 }
 
 }  // namespace tp

@@ -3,6 +3,7 @@
 //
 //   NAME/RUN/windows/LENGTH-HASH    under this name, the run has had a run of windows declared
 //   NAME/RUN/windows/LENGTH/WINDOW  that window is published, and so are all before it
+//   the same, with ".begun"         until then: it has been begun from the steps in this very folder
 #pragma once
 
 #include <set>
@@ -15,9 +16,9 @@ namespace tp {
 struct WindowsHome {
   RunId source;  // As it was called then.
   RunId target;
-  // A window that was begun from these very steps, and its index in the target. It may lack its receipt.
-  std::optional<std::pair<uint64_t, StepIndex>> begun;
-  MSGPACK_DEFINE(source, target, begun)
+  // How many windows it had then. Where the run is named, only those of a pool that noted none as begun.
+  StepIndex earlier = 0;
+  MSGPACK_DEFINE(source, target, earlier)
 };
 
 // By the windows' length.
@@ -33,7 +34,10 @@ struct WindowReceipt {
 
 Result<std::optional<WindowReceipt>> read_receipt(Store& store, const RunId& source, uint32_t length,
                                                   uint64_t window);
-// The first one stays.
+Result<std::optional<WindowsHome>> read_begun(Store& store, const RunId& source, uint32_t length,
+                                              uint64_t window);
+Result<> note_begun(Store& store, uint32_t length, uint64_t window, const WindowsHome& begun);
+// The first one stays, and takes the place of that.
 Result<> write_receipt(Store& store, const RunId& source, uint32_t length, uint64_t window,
                        const WindowReceipt& receipt);
 // The window after the last that has a receipt, or 0.
@@ -43,5 +47,9 @@ Result<std::vector<std::string>> receipt_folders(Store& store, const RunId& sour
 
 // The run that has this run of windows. Nothing if it has left the store.
 Result<std::optional<RunId>> find_source_of_windows(Store& store, const RunId& windows);
+// Whether the source has filled a window that they lack.
+Result<bool> has_window_due(Store& store, const RunId& source, const Declaration& windows);
+// kDenied if the name has no owner, and another user's windows of it are still there.
+Result<> check_no_former_windows(Store& store, const std::string& name, const std::string& user);
 
 }  // namespace tp

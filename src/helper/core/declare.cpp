@@ -6,12 +6,16 @@
 #include "common/store/results.hpp"
 #include "common/store/run_order.hpp"
 #include "common/store/upkeep_files.hpp"
+#include "common/store/window_receipts.hpp"
 #include "helper/ledger/chain.hpp"
 #include "helper/node/directory.hpp"
 
 namespace tp {
 
 Result<std::string> claim_name(Store& store, const std::string& name, const Principal& who) {
+  if (const Result<> is_free = who.is_pool() ? Result<>() : check_no_former_windows(store, name, who.user);
+      !is_free)
+    return fail(is_free.error());
   const Result<Ownership> taken = take_name(store, name, who.user);
   if (!taken) return fail(taken.error());
   for (const std::string& why : taken->shut_out) spdlog::warn("{}", why);

@@ -1,5 +1,6 @@
 #include "helper/upkeep/pool_clock.hpp"
 
+#include "common/store/store_clock.hpp"
 #include "helper/upkeep/messages.hpp"
 
 namespace tp::upkeep {
@@ -24,17 +25,23 @@ PoolClock::PoolClock(Node& node) : node_(node), changed_(node.loop) {
   });
   node_.date_unix_ms = [this] { return now().latest_unix_ms; };
   scope_.spawn(keep_time());
+  scope_.spawn(watch_store_clock());
 }
 
 TimeOfDay PoolClock::now() const {
-  if (!origin_) return agree_on_time({node_.loop.unix_ms()});
   const int64_t since = monotonic_ms(node_.loop);
   const int64_t own = node_.loop.unix_ms();
   // While its own clock agrees, that is the finer one.
   const auto from = [&](int64_t origin) {
     return std::abs(origin + since - own) < kLeastJumpMs ? own : origin + since;
   };
-  return {from(origin_->earliest_unix_ms), from(origin_->latest_unix_ms), origin_->clocks};
+  TimeOfDay time{own, own};
+  if (origin_)
+    time = {from(origin_->earliest_unix_ms), from(origin_->latest_unix_ms),
+            is_one_machine_ ? 1 : origin_->clocks};
+  if (time.clocks == 1 && store_origin_)
+    time.latest_unix_ms = std::max(time.latest_unix_ms, from(*store_origin_));
+  return time;
 }
 
 int64_t PoolClock::own_origin() const { return node_.loop.unix_ms() - monotonic_ms(node_.loop); }
@@ -68,6 +75,10 @@ Task<> PoolClock::keep_time() {
 // If nobody else answers, it goes on from what it had.
 Task<bool> PoolClock::compare() {
   const std::vector<Address> others = witnesses();
+  if (others.empty()) origin_.reset();
+  const bool is_one_machine = std::ranges::all_of(
+      others, [&](const Address& other) { return host_of(other) == host_of(node_.self.address); });
+  is_one_machine_ |= is_one_machine;
   const Inbox<Answer<int64_t>> answers(node_.loop);
   const int64_t asked = monotonic_ms(node_.loop);
   std::vector<int64_t> origins(1, own_origin());
@@ -80,8 +91,31 @@ Task<bool> PoolClock::compare() {
         std::clamp(origins.front(), *answer.result - monotonic_ms(node_.loop), *answer.result - asked));
     if (!origin_ || origins.size() > origin_->clocks) origin_ = agree_on_time(origins);
   }
-  if (origins.size() > 1) origin_ = agree_on_time(origins);
+  if (origins.size() > 1) {
+    origin_ = agree_on_time(origins);
+    is_one_machine_ = is_one_machine;
+  }
   co_return origins.size() > others.size();
+}
+
+// While one machine's clock stands alone. Once the two agree, it asks again only if its own jumps.
+Task<> PoolClock::watch_store_clock() {
+  std::optional<int64_t> checked;
+  for (Instant next;; co_await sleep(node_.loop, kClockTick)) {
+    const int64_t own = own_origin();
+    const bool has_jumped = !checked || std::abs(own - *checked) >= kLeastJumpMs;
+    if (node_.directory.ring().empty() || now().clocks > 1 || (!has_jumped && node_.loop.now() < next))
+      continue;
+    checked = own;
+    const int64_t asked = monotonic_ms(node_.loop);
+    const Result<std::optional<int64_t>> read = co_await node_.in_store(Lane::kControl, read_store_clock);
+    if (read && *read) {
+      store_origin_ = std::clamp(own, **read - monotonic_ms(node_.loop) - kCoarsestTickMs,
+                                 **read - asked + kCoarsestTickMs);
+    }
+    next =
+        read && store_origin_.value_or(own) == own ? Instant::max() : node_.loop.now() + kBetweenComparisons;
+  }
 }
 
 }  // namespace tp::upkeep

@@ -19,9 +19,12 @@ class PoolClock {
   [[nodiscard]] std::vector<Address> witnesses() const;
   Task<> keep_time();
   Task<bool> compare();
+  Task<> watch_store_clock();
 
   Node& node_;
   std::optional<TimeOfDay> origin_;  // When the monotonic clock read zero.
+  bool is_one_machine_ = true;       // Its witnesses are all on its own, whatever their domains.
+  std::optional<int64_t> store_origin_;
   size_t domains_ = 0;
   Bell changed_;
   Scope scope_;

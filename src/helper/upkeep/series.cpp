@@ -39,6 +39,27 @@ Result<std::optional<RunInfo>> find_run(Store& store, const RunId& run) {
   return info;
 }
 
+Error of_another_copy(const RunId& windows) {
+  return {Code::kConflict, fmt::format("{} has windows of another copy of this run. Give this one's folder a "
+                                       "new name while it is idle or closed, and it gets its own",
+                                       to_string(windows))};
+}
+
+// The window after their last, if the source is closed and no run has the name that they go by. Else 0.
+Result<uint64_t> count_if_renamed(Store& store, const Run& source, const Declaration& windows) {
+  const auto first = windows.attributes.find(kFirstWindowAttribute);
+  if (first == windows.attributes.end() || first->second.integers.empty()) return 0;
+  const Result<std::optional<RunInfo>> original =
+      find_run(store, {source.id().name, windows.id.run, source.id().uid});
+  if (!original) return fail(original.error());
+  return source.closed().and_then([&](bool closed) -> Result<uint64_t> {
+    if (!closed || *original) return 0;
+    return count_published(store, windows.id).map([&](StepIndex count) {
+      return first->second.integers.front() + count;
+    });
+  });
+}
+
 // What a published window shows of itself now.
 Result<WindowReceipt> examine_window(const Run& target, StepIndex index) {
   Store& store = target.store();
@@ -108,6 +129,7 @@ Result<> Series::open(bool may_declare, StepIndex thinned) {
   const Result<std::optional<RunInfo>> info = named ? find_run(store_, *named) : std::nullopt;
   if (!info) return fail(info.error());
   if (Result<> taken = *info ? take_target(**info) : Result<>(); !taken) return taken;
+  if (home != homes_.end()) inherited_ = home->earlier;
   if (progress_.target) return home == homes_.end() ? take_up_from_note() : Result<>();
 
   const Result<uint64_t> receipted = count_receipted(source_.store(), source_.id(), length_);
@@ -124,12 +146,20 @@ Result<> Series::open(bool may_declare, StepIndex thinned) {
 Result<> Series::begin_first(StepIndex thinned) {
   const Result<StepIndex> end = thinned_without_receipts(source_.store(), source_.id());
   if (!end) return fail(end.error());
-  if (*end <= std::max(thinned, progress_.next * length_)) return declare();
+  uint64_t done = *end > thinned ? (*end - 1) / length_ + 1 : 0;
   const RunId own = id_of_windows(source_.id(), length_);
-  const Result<std::optional<RunInfo>> there = find_run(store_, own.by_name());
-  if (!there) return fail(there.error());
-  if (*there && comes_from((*there)->declaration.id.uid, own.uid)) return declare();
-  const uint64_t last = (*end - 1) / length_;
+  const Result<std::vector<RunInfo>> runs =
+      source_.info().knows_nesting && done == 0 ? std::vector<RunInfo>() : list_runs(store_, own.name);
+  if (!runs) return fail(runs.error());
+  for (const RunInfo& run : *runs) {
+    if (!comes_from(run.declaration.id.uid, own.uid)) continue;
+    if (run.declaration.id.run == own.run) return declare();
+    const Result<uint64_t> under_former_name = count_if_renamed(store_, source_, run.declaration);
+    if (!under_former_name) return fail(under_former_name.error());
+    done = std::max(done, *under_former_name);
+  }
+  if (done <= progress_.next) return declare();
+  const uint64_t last = done - 1;
   return write_receipt(source_.store(), source_.id(), length_, last, {}).map([&] {
     progress_.next = last + 1;
   });
@@ -140,12 +170,21 @@ Result<> Series::declare() {
   const Result<RunInfo> info = declare_windows(store_, source_, length_, progress_.next);
   if (!info) return fail(info.error());
   return take_target(*info)
-      .and_then([&] {
-        return note_windows_home(source_.store(), length_, {source_.id(), target_->id()});
+      .and_then([&]() -> Result<> {
+        if (first_ <= progress_.next || is_of_earlier_release_) return note_home(target_->id());
+        return fail(of_another_copy(std::exchange(target_, std::nullopt)->id()));
       })
       .map([&] {
         progress_.next = first_;
         progress_.target = target_->id();
+      });
+}
+
+Result<> Series::note_home(const RunId& target) {
+  return (is_of_earlier_release_ ? count_published(target_->store(), target) : 0)
+      .and_then([&](StepIndex count) {
+        inherited_ = count;
+        return note_windows_home(source_.store(), length_, {source_.id(), target, count});
       });
 }
 
@@ -159,6 +198,7 @@ Result<> Series::take_target(const RunInfo& info) {
     target_ = target;
     first_ = first->second.integers.front();
     is_closed_ = closed;
+    is_of_earlier_release_ = !info.knows_nesting;
     progress_.was_open = !closed;
   });
 }
@@ -171,9 +211,7 @@ Result<> Series::take_up_from_note() {
       return write_receipt(source_.store(), source_.id(), length_, progress_.next - 1, receipt);
     });
   }
-  return done.and_then([&] {
-    return note_windows_home(source_.store(), length_, {source_.id(), *progress_.target});
-  });
+  return done.and_then([&] { return note_home(*progress_.target); });
 }
 
 Error Series::absence() const {
@@ -190,23 +228,34 @@ Result<WindowReceipt> Series::examine(uint64_t window) const {
   return target_ && window >= first_ ? examine_window(*target_, window - first_) : WindowReceipt();
 }
 
+// Copies of a run have one uid, so a window is this one's only if it was begun from this folder.
 Result<bool> Series::settle_if_published(uint64_t window) {
-  Result<std::optional<WindowReceipt>> receipt = read_receipt(source_.store(), source_.id(), length_, window);
-  if (receipt && *receipt) return true;
-  if (receipt && target_) receipt = settle_window(store_, *target_, window - first_);
-  for (const WindowsHome& home : homes_) {
-    if (!receipt || *receipt || home.source == source_.id() || !home.begun || home.begun->first != window)
-      continue;
-    receipt = settle_deeds_of_run(store_, home.target)
-                  .and_then([&](const auto& /*deeds*/) { return find_run(store_, home.target); })
+  Store& folder = source_.store();
+  const auto has_receipt = [&] {
+    return read_receipt(folder, source_.id(), length_, window).map([](const auto& found) {
+      return found.has_value();
+    });
+  };
+  if (Result<bool> has = has_receipt(); has != false) return has;
+  Result<std::optional<WindowReceipt>> receipt =
+      target_ ? settle_window(store_, *target_, window - first_) : std::nullopt;
+  if (!receipt) return fail(receipt.error());
+  const Result<std::optional<WindowsHome>> begun = read_begun(folder, source_.id(), length_, window);
+  if (!begun) return fail(begun.error());
+  if (*begun && (!target_ || (*begun)->target != target_->id())) {  // Under a former name.
+    receipt = settle_deeds_of_run(store_, (*begun)->target)
+                  .and_then([&](const auto& /*deeds*/) { return find_run(store_, (*begun)->target); })
                   .and_then([&](const std::optional<RunInfo>& former) {
-                    return former ? settle_window(store_, borrow_run(store_, *former), home.begun->second)
+                    return former ? settle_window(store_, borrow_run(store_, *former), (*begun)->earlier)
                                   : std::nullopt;
                   });
+    if (!receipt) return fail(receipt.error());
   }
-  if (!receipt) return fail(receipt.error());
   if (!*receipt) return false;
-  return write_receipt(source_.store(), source_.id(), length_, window, **receipt).map([] { return true; });
+  if (*begun || window - first_ < inherited_)
+    return write_receipt(folder, source_.id(), length_, window, **receipt).map([] { return true; });
+  Result<bool> has = has_receipt();  // A rival may have been faster.
+  return has != false ? has : fail(of_another_copy(target_->id()));
 }
 
 // A run that has got an earlier name back may have had windows under another meanwhile.
@@ -221,8 +270,8 @@ Result<WindowPlan> Series::plan(StepIndex end) const {
                 to_string(name.target));
   }
   return plan_window(source_, name, end, length_).and_then([&](WindowPlan&& plan) {
-    const WindowsHome home{name.source, name.target, std::pair(progress_.next, name.index)};
-    return note_windows_home(source_.store(), length_, home).map([&] { return std::move(plan); });
+    return note_begun(source_.store(), length_, progress_.next, {name.source, name.target, name.index})
+        .map([&] { return std::move(plan); });
   });
 }
 

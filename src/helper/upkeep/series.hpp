@@ -38,6 +38,7 @@ class Series {
   Result<> declare();
   Result<> take_target(const RunInfo& info);
   Result<> take_up_from_note();
+  Result<> note_home(const RunId& target);
   [[nodiscard]] Error absence() const;
   [[nodiscard]] Result<WindowReceipt> examine(uint64_t window) const;
   [[nodiscard]] Result<WindowPlan> plan(StepIndex end) const;
@@ -50,6 +51,8 @@ class Series {
   std::vector<WindowsHome> homes_;
   std::optional<Run> target_;  // Unless it is away, or not declared.
   uint64_t first_ = 0;         // The window that is the target's first step.
+  bool is_of_earlier_release_ = false;
+  StepIndex inherited_ = 0;  // So many of its windows need no note that they were begun.
   bool is_closed_ = false;
   std::optional<uint64_t> checked_;  // The window that look_up() has last looked at, and what it has.
   WindowReceipt checked_receipt_;

@@ -65,17 +65,14 @@ class Thinner {
   // A step is one of the last only if it will stay. `rm` may take it, but then takes all older ones too.
   bool count(StepIndex index, const StepFacts& step) {
     if (drops_ && step.windows == Windows::kPending) return false;
-    if (step.content == Content::kLasting || (step.content == Content::kEmpty && !drops_) ||
+    if (step.content == Content::kLasting || (step.content >= Content::kEmpty && !drops_) ||
         (step.content == Content::kSnapshots && step.windows == Windows::kNoResult))
       append_step(note_.lasting, index);
     return true;
   }
 
-  [[nodiscard]] bool has_later_steps(StepIndex index, const StepFacts& step, uint64_t wanted) const {
-    // A run that has asked for no window yet may never drop them. They push out only each other.
-    uint64_t later = step.content == Content::kSnapshots && !drops_ ? note_.scanned - index - 1 : 0;
-    if (later >= wanted) return true;
-    later = 0;
+  [[nodiscard]] bool has_later_steps(StepIndex index, uint64_t wanted) const {
+    uint64_t later = 0;
     for (auto steps = note_.lasting.rbegin(); steps != note_.lasting.rend() && later < wanted; ++steps)
       later += steps->to - std::clamp(index + 1, steps->from, steps->to);
     return later >= wanted;
@@ -88,10 +85,13 @@ class Thinner {
     }
     std::optional<int64_t> due;
     for (const Expiry& rule : facts_.rules) {
-      if (rule.is_set() && has_later_steps(index, step, rule.keep_last))
+      if (rule.is_set() && has_later_steps(index, rule.keep_last))
         lower(due, expires_at(rule, step.published_unix_ms));
     }
-    if (!due) return false;
+    if (!due) {  // The count of the last steps may be what waits.
+      thinning_.is_held = drops_ && note_.counted < note_.scanned && !thinning_.has_more;
+      return false;
+    }
     const bool is_due = *due <= facts_.now.earliest_unix_ms;
     if (!is_due) lower(thinning_.due_unix_ms, *due);
     if (step.windows == Windows::kPending) {

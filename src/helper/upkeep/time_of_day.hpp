@@ -9,8 +9,10 @@ namespace tp::upkeep {
 struct TimeOfDay {
   int64_t earliest_unix_ms = 0;
   int64_t latest_unix_ms = 0;
-  size_t clocks = 1;
+  size_t clocks = 1;  // Of different machines.
 };
+
+constexpr int64_t kCoarsestTickMs = 2000;  // Stores tell whole seconds, and are asked a little later.
 
 // The middle one or two of the readings. There is at least one, and each is from another machine.
 TimeOfDay agree_on_time(std::vector<int64_t> readings);

@@ -249,7 +249,9 @@ Result<> Visit::thin(const Rules& rules, const TimeOfDay& now) {
     if (*done) note_.expired = end;
   }
   for (const auto& [length, progress] : note_.windows) {
-    if (!thinning.is_held || !has_ended(length) || progress.next * length > note_.expired) continue;
+    if (!thinning.is_held || !has_ended(length) ||
+        progress.next * length > std::max(note_.expired, note_.counted))
+      continue;
     return fail(Code::kClosed,
                 "{} is closed, so the steps that lack their window there do not expire. Delete them with "
                 "`tidepool rm`, or end the rule",

@@ -157,12 +157,9 @@ Result<bool> publish_window(Store& store, const WindowPlan& plan, WindowResult r
         return note_step_number(store, run, step, plan.number, manifest.whole->has_static_fields());
       })
       .and_then([&] { return note_attributes(store, run, step, attributes); })
-      .and_then([&] {
-        const Deed deed{Deed::kAddWindow,
-                        run,
-                        plan.owner,
-                        {step, step + 1},
-                        std::string(encode_manifest(manifest).text())};
+      .and_then([&] { return put_window_file(store, plan.name, {encode_manifest(manifest)}, ".draft"); })
+      .and_then([&](const std::string& file) {
+        const Deed deed{Deed::kAddWindow, run, plan.owner, {step, step + 1}, file};
         RunFolder folder(store, run);
         return do_if(store, deed,
                      [&] { return has_file(folder, layout::closed(run)).map(std::logical_not()); });

@@ -38,9 +38,14 @@ Result<std::optional<Removed>> carry_out(Store& store, const Deed& deed) {
   const Run run = borrow_run(store, *info);
   if (deed.kind == Deed::kExpireSteps) return remove_published(run, {&deed.steps, 1}, true);
   if (deed.kind == Deed::kExpireRun) return remove_run(run);
-  return create_lasting_file(store, run.id(), layout::manifest(run.id(), deed.steps.from),
-                             Buffer(deed.manifest))
-      .map([] { return Removed(); });
+  const Result<Buffer> manifest =
+      run.store().read_all(layout::step_file(run.id(), deed.steps.from, deed.manifest));
+  if (!manifest && manifest.error().code == Code::kNotFound) return std::nullopt;  // A rival's has won.
+  if (!manifest) return fail(manifest.error());
+  if (!unwrap_bytes(FileKind::kManifest, manifest->span())) return std::nullopt;
+  return create_lasting_file(store, run.id(), layout::manifest(run.id(), deed.steps.from), *manifest).map([] {
+    return Removed();
+  });
 }
 
 Result<std::vector<Deed>> settle_deeds(Store& store, const std::string& prefix,
@@ -74,8 +79,9 @@ Result<std::vector<Deed>> settle_deeds(Store& store, const std::string& prefix,
 Result<Deed> decode_deed(ByteSpan bytes) {
   Result<Deed> deed = unwrap<Deed>(FileKind::kDeed, bytes);
   if (!deed) return deed;
-  const bool is_sound =
-      deed->kind <= Deed::kAddWindow && deed->steps.from <= deed->steps.to && deed->steps.to <= kMaxSteps;
+  const bool is_sound = (deed->kind < Deed::kAddWindow ||
+                         (deed->kind == Deed::kAddWindow && layout::is_file_name(deed->manifest))) &&
+                        deed->steps.from <= deed->steps.to && deed->steps.to <= kMaxSteps;
   return is_sound ? deed : fail(Code::kCorrupt, "it is no deed that this Tidepool knows");
 }
 
@@ -83,16 +89,28 @@ Result<std::optional<Removed>> do_if(Store& store, const Deed& deed,
                                      const std::function<Result<bool>()>& has_grounds) {
   if (const auto earlier = settle_deeds_of_run(store, deed.run); !earlier) return fail(earlier.error());
   const std::string key = fmt::format("{}/{}-{}", kDecisions, note_name(deed.run), random_name());
-  Result<bool> is_decided =
-      store.put(key, {wrap(FileKind::kDeed, deed)}).and_then(has_grounds).and_then([&](bool has) {
-        return has ? propose_verdict(store, key, true) : false;
-      });
-  // A store without room for these takes no new rule either, and needs the deletion most.
-  if (!is_decided && is_decided.error().code == Code::kNoSpace && deed.kind != Deed::kAddWindow)
+  const auto decide = [&] {
+    return store.put(key, {wrap(FileKind::kDeed, deed)}).and_then(has_grounds).and_then([&](bool has) {
+      return has ? propose_verdict(store, key, true) : false;
+    });
+  };
+  Result<bool> is_decided = decide();
+  // A store without room for these needs the deletion most. So steps go one by one until there is room.
+  uint64_t early = 0;
+  for (StepRange step{deed.steps.from, deed.steps.from + 1};
+       !is_decided && is_decided.error().code == Code::kNoSpace && deed.kind != Deed::kAddWindow;
+       step = {step.to, step.to + 1}) {
     is_decided = has_grounds();
+    if (is_decided != true || step.to >= deed.steps.to) break;
+    const Result<std::optional<Removed>> one = carry_out(store, {deed.kind, deed.run, deed.owner, step});
+    if (!one || !*one) return one;
+    early += (*one)->steps;
+    is_decided = decide();
+  }
   if (!is_decided) return fail(is_decided.error());
-  const Result<std::optional<Removed>> removed = *is_decided ? carry_out(store, deed) : std::nullopt;
+  Result<std::optional<Removed>> removed = *is_decided ? carry_out(store, deed) : std::nullopt;
   if (!removed) return removed;
+  if (*removed) (*removed)->steps += early;
   return forget_deed(store, key).and_then([&] { return removed; });
 }
 

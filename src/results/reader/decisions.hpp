@@ -19,7 +19,7 @@ struct Deed {
   RunId run;
   std::string owner;
   StepRange steps;       // The run's oldest, or the window.
-  std::string manifest;  // Of the window.
+  std::string manifest;  // The file among the window's that has it, since anyone may read a deed.
   MSGPACK_DEFINE(kind, run, owner, steps, manifest)
 };
 

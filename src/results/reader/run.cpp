@@ -200,8 +200,12 @@ Result<RunState> Run::state() const {
     return RunState::kOpen;  // Only the windows are shared.
   if (!source) return fail(source.error());
   if (!*source) return RunState::kIdle;
-  return has_file(store, layout::closed(**source)).and_then([&](bool is_closed) {
+  Result<RunState> state = has_file(store, layout::closed(**source)).and_then([&](bool is_closed) {
     return is_closed ? RunState::kOpen : state_of_unclosed(store, **source);
+  });
+  if (state != RunState::kIdle) return state;
+  return has_window_due(store, **source, declaration()).map([](bool has) {
+    return has ? RunState::kOpen : RunState::kIdle;
   });
 }
 
