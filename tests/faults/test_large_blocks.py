@@ -10,7 +10,7 @@ import pytest
 from faults.rig.shim import Call
 from support.processes import wait_until
 
-pytestmark = pytest.mark.alone
+pytestmark = pytest.mark.whole_machine  # The disk must have the same load with the fault as without it.
 
 # For each line of its input it saves a block of 128 MiB, beside the tiny blocks of another run. It prints how
 # long that took, and the other run's longest wait.

@@ -11,6 +11,9 @@ Task<> play_burst(Scene& scene);
 // seeds most of the pool leaves meanwhile. Private uplinks get a wider link, unless they are asked for on the
 // narrow one, where they are known to end in doubt.
 Task<> play_wide(Scene& scene, bool private_and_narrow);
+// Those private uplinks all begin at one instant, while other ranks of their machine commit and most of the
+// pool drains.
+Task<> play_jam(Scene& scene);
 
 // These are played twice, and only what the fault adds counts as stall. Without the fault, the pool never has
 // the faulty helper. The workload is the same.

@@ -52,6 +52,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kLostUplink, "--lost-uplink", "A burst that queues, with and without a killed or paused uplink"},
     {Plot::kWide, "--wide", "320 ranks behind one narrow link, and a pool of 100 to 200"},
     {Plot::kWidePrivate, "--wide-private", "The same with private uplinks"},
+    {Plot::kJam, "--jam", "Those all begin at once, while other ranks of their machine commit"},
     {Plot::kSlowDomain, "--slow-domain", "Two failure domains, one of which has slower disks"},
     {Plot::kForgotten, "--forgotten", "The operator forgets two or all three members of a ledger"},
     {Plot::kNoQuorum, "--no-quorum", "One run's ledger loses two members, while another run sends"},

@@ -34,6 +34,7 @@ enum class Plot : uint8_t {
   kLostUplink,
   kWide,
   kWidePrivate,
+  kJam,
   kSlowDomain,
   kNoQuorum,
   kForgotten,
