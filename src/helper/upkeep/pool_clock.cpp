@@ -21,6 +21,7 @@ PoolClock::PoolClock(Node& node) : node_(node), changed_(node.loop) {
   });
   node_.directory.observe([this] {
     const size_t domains = std::min(node_.directory.domain_count(), kMostClocks);
+    if (domains_ == 0 && domains > 0) joined_.ring();
     if (std::exchange(domains_, domains) != domains) changed_.ring();
   });
   node_.date_unix_ms = [this] { return now().latest_unix_ms; };
@@ -101,7 +102,8 @@ Task<bool> PoolClock::compare() {
 // While one machine's clock stands alone. Once the two agree, it asks again only if its own jumps.
 Task<> PoolClock::watch_store_clock() {
   std::optional<int64_t> checked;
-  for (Instant next;; co_await sleep(node_.loop, kClockTick)) {
+  store_origin_ = own_origin();  // Until the store answers, a jump is not believed.
+  for (Instant next;; co_await joined_.within(kClockTick)) {
     const int64_t own = own_origin();
     const bool has_jumped = !checked || std::abs(own - *checked) >= kLeastJumpMs;
     if (node_.directory.ring().empty() || now().clocks > 1 || (!has_jumped && node_.loop.now() < next))
@@ -109,6 +111,7 @@ Task<> PoolClock::watch_store_clock() {
     checked = own;
     const int64_t asked = monotonic_ms(node_.loop);
     const Result<std::optional<int64_t>> read = co_await node_.in_store(Lane::kControl, read_store_clock);
+    if (read) store_origin_.reset();
     if (read && *read) {
       store_origin_ = std::clamp(own, **read - monotonic_ms(node_.loop) - kCoarsestTickMs,
                                  **read - asked + kCoarsestTickMs);

@@ -27,6 +27,7 @@ class PoolClock {
   std::optional<int64_t> store_origin_;
   size_t domains_ = 0;
   Bell changed_;
+  Bell joined_{node_.loop};
   Scope scope_;
 };
 
