@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "common/format/envelope.hpp"
+#include "common/store/forwarding_store.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/marks.hpp"
 #include "common/store/open.hpp"
@@ -47,7 +48,59 @@ TEST_F(OwnersTest, TheNextOpenerFinishesForOneThatDied) {
 TEST_F(OwnersTest, AskingForAnothersNameLeavesItAsItIs) {
   ASSERT_TRUE(take_name(*store, "jet", ""));
   EXPECT_EQ(take_name(*store, "jet", "no-account")->owner, "");
-  EXPECT_EQ(is_private(*store, "jet"), false);
+  EXPECT_FALSE(std::filesystem::exists(path / ".private/jet"));
+  EXPECT_TRUE(is_open("jet"));
+}
+
+// A rival acts just before its first create.
+class Overtaken final : public ForwardingStore {
+ public:
+  Overtaken(Store& store, std::function<void()> rival) : store_(store), rival_(std::move(rival)) {}
+  Result<bool> create(const std::string& key, const Buffers& contents) override {
+    if (rival_) std::exchange(rival_, nullptr)();
+    return store_.create(key, contents);
+  }
+
+ private:
+  [[nodiscard]] Result<Store*> target() const override { return &store_; }
+  Store& store_;
+  std::function<void()> rival_;
+};
+
+TEST_F(OwnersTest, ThePoolLeavesTheMarkOfAUserWhoIsAboutToWin) {
+  ASSERT_TRUE(store->put(".private/jet", {}));
+  Overtaken late(*store, [&] {
+    ASSERT_TRUE(store->put("jet/.owner", {wrap(FileKind::kOwner, std::string("no-account"))}));
+    EXPECT_FALSE(is_open("jet"));
+  });
+  EXPECT_EQ(take_name(late, "jet", "", Claimant::kWriter)->owner, "no-account");
+  EXPECT_FALSE(is_open("jet"));
+}
+
+TEST_F(OwnersTest, ThePoolsSimulationIsNotShutByTheMarkOfAUserWhoLoses) {
+  Overtaken late(*store, [&] { ASSERT_TRUE(store->put(".private/jet", {})); });
+  EXPECT_EQ(take_name(late, "jet", "", Claimant::kWriter)->owner, "");
+  EXPECT_TRUE(is_open("jet"));
+  EXPECT_FALSE(std::filesystem::exists(path / ".private/jet"));
+}
+
+TEST_F(OwnersTest, AUsersSimulationThatWasLeftOpenIsShut) {
+  for (const std::string name : {"opened", "idle"})
+    ASSERT_TRUE(store->put(name + "/.owner", {wrap(FileKind::kOwner, std::string("no-account"))}));
+  ASSERT_TRUE(store->put("damaged/.owner", {}));
+  ASSERT_TRUE(take_name(*store, "pools", "", Claimant::kWriter));
+  ASSERT_TRUE(take_name(*store, "opened", "no-account", Claimant::kWriter));
+  EXPECT_FALSE(is_open("opened"));
+  EXPECT_TRUE(is_open("idle"));
+  ASSERT_TRUE(mend_access(*store));
+  EXPECT_FALSE(is_open("idle"));
+  EXPECT_TRUE(is_open("pools"));
+}
+
+TEST_F(OwnersTest, OnlyWindowsBeginANameOfWindows) {
+  EXPECT_EQ(take_name(*store, "sea.over4", "bob", Claimant::kWriter).error().code, Code::kInvalid);
+  EXPECT_EQ(take_name(*store, "sea.over4", "", Claimant::kWriter).error().code, Code::kInvalid);
+  EXPECT_EQ(take_name(*store, "sea.over4", "alice", Claimant::kWindows)->owner, "alice");
 }
 
 }  // namespace

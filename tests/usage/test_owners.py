@@ -8,6 +8,7 @@ import pytest
 
 from support.bucket import serve_bucket
 from support.build import BUILD, TIDEPOOL, run_tidepool
+from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
 
 PEOPLE = {"ann", "bo", "cy"}
@@ -135,18 +136,15 @@ def test_python_readers_and_a_folder_whose_maker_died(centre):
     assert centre.readers("jet") == {"ann"}
 
 
-def test_earlier_results_stay_open_until_the_upgrade_step(centre):
+def test_results_that_were_left_open_are_shut_when_the_pool_starts(centre):
     centre.up("/mnt/home/store")
     centre.write("ann", "jet")
     centre.operate("down")
     centre.run("service", "sh", "-ec", """cd /mnt/home; mv store old; cp -r --no-preserve=mode old store
                                           rm -r store/.private store/*/.keep""")
-    centre.operate("up")
-    centre.write("ann", "jet", run="1")
-    assert "jet: whoever can read the store" in centre.operate("share").stdout
     assert centre.readers("jet") == PEOPLE
-    centre.operate("share", "--apply")
-    assert centre.readers("jet") == centre.readers("jet.over2") == {"ann"}
+    centre.operate("up")
+    wait_until(lambda: centre.readers("jet") == centre.readers("jet.over2") == {"ann"}, what="privacy")
 
 
 def test_an_owner_who_is_no_account_and_a_strict_umask(centre):

@@ -66,10 +66,9 @@ struct ShareResults {
   std::optional<std::string> user;
   std::vector<std::string> add;
   std::vector<std::string> remove;
-  bool apply = false;
 
   [[nodiscard]] bool changes() const { return !add.empty() || !remove.empty(); }
-  MSGPACK_DEFINE(name, user, add, remove, apply)
+  MSGPACK_DEFINE(name, user, add, remove)
 };
 
 // As `tidepool expire`.

@@ -1,6 +1,7 @@
 #include "common/store/owners.hpp"
 
 #include "common/format/layout.hpp"
+#include "common/format/over_time.hpp"
 #include "common/store/accounts.hpp"
 #include "common/store/marks.hpp"
 #include "common/store/results.hpp"
@@ -82,6 +83,45 @@ Result<ShutOut> admit_readers(const FolderShards& shards, const std::string& nam
   return shut_out;
 }
 
+// The marks are those of a user who asked for the name too late, or had it before its folder was moved away.
+Result<ShutOut> make_common(FolderShards& shards, const std::string& name) {
+  const std::string folder = layout::name_folder(name);
+  if (const Result<> unmarked = set_private_marks(shards, name, false); !unmarked)
+    return fail(unmarked.error());
+  for (const FolderShard& shard : shards) {
+    if (!awaits_its_readers(shard.root, folder)) continue;
+    if (const SystemResult<> opened = give_usual_mode(shard.root, folder); !opened)
+      return fail(Code::kUnavailable, "cannot set who may read {}: {}", shard.path, opened.error().message());
+  }
+  return ShutOut();
+}
+
+// Only the owner's file decides. Whoever wrote it may still be on the way to this point, or have died on it.
+Result<ShutOut> follow_owner(Store& store, const std::string& name, const std::string& owner) {
+  const std::string folder = layout::name_folder(name);
+  Result<FolderShards> shards = folder_shards(store, folder);
+  if (!shards) return fail(shards.error());
+  if (owner.empty()) return make_common(*shards, name);
+  const auto is_private = [&](const FolderShard& shard) {
+    return shard.is_marked && admits_anyone(shard.root, folder) && identity_of(shard.root, folder + "/.keep");
+  };
+  return std::ranges::all_of(*shards, is_private) ? ShutOut() : make_private(store, name, owner);
+}
+
+// What must hold before `user` may be written as the owner.
+Result<> prepare_claim(Store& store, const std::string& name, const std::string& user, Claimant claimant) {
+  Result<FolderShards> shards = folder_shards(store, layout::name_folder(name));
+  if (!shards) return fail(shards.error());
+  const bool is_reserved = claimant == Claimant::kWriter && is_name_of_windows(name);
+  if (!is_reserved && (user.empty() || std::ranges::all_of(*shards, &FolderShard::is_marked))) return {};
+  return has_file(store, layout::owner(name)).and_then([&](bool is_taken) -> Result<> {
+    if (is_taken) return {};
+    if (!is_reserved) return set_private_marks(*shards, name, true);
+    return fail(Code::kInvalid, "a name that ends as '{}' does is kept for the pool's statistics over steps",
+                name);
+  });
+}
+
 }  // namespace
 
 Result<std::string> read_owner(Store& store, const std::string& name) {
@@ -90,29 +130,33 @@ Result<std::string> read_owner(Store& store, const std::string& name) {
   });
 }
 
-Result<Ownership> take_name(Store& store, const std::string& name, const std::string& user) {
-  const std::string folder = layout::name_folder(name);
-  Result<FolderShards> shards = folder_shards(store, folder);
-  if (!shards) return fail(shards.error());
-  const bool is_users = !user.empty();
-  if (std::ranges::count(*shards, !is_users, &FolderShard::is_marked) > 0) {
-    const Result<> marked = has_file(store, layout::owner(name)).and_then([&](bool is_taken) {
-      return is_taken ? Result<>() : set_private_marks(*shards, name, is_users);
-    });
-    if (!marked) return fail(marked.error());
-  }
-  const Result<std::string> owner = first_of(store, layout::owner(name), FileKind::kOwner, user);
+Result<Ownership> take_name(Store& store, const std::string& name, const std::string& user,
+                            Claimant claimant) {
+  const Result<std::string> owner = prepare_claim(store, name, user, claimant).and_then([&] {
+    return first_of(store, layout::owner(name), FileKind::kOwner, user);
+  });
   if (!owner) return fail(owner.error());
-  if (owner->empty() || shards->empty()) return Ownership{*owner};
-  // Whoever took the name may still be on the way to this point, or have died on it.
-  const auto is_unfinished = [&](const FolderShard& shard) {
-    return is_marked_private(shard.root, folder).value_or(true) &&
-           !(admits_anyone(shard.root, folder) && identity_of(shard.root, folder + "/.keep"));
-  };
-  if (std::ranges::none_of(*shards, is_unfinished)) return Ownership{*owner};
-  return make_private(store, name, *owner).map([&](ShutOut&& shut_out) {
+  return follow_owner(store, name, *owner).map([&](ShutOut&& shut_out) {
     return Ownership{*owner, std::move(shut_out)};
   });
+}
+
+Result<ShutOut> mend_access(Store& store) {
+  if (std::ranges::all_of(store.parts(), [](Store* part) { return part->root() == nullptr; }))
+    return ShutOut();
+  const Result<std::vector<StoreEntry>> folders = store.list("");
+  if (!folders) return fail(folders.error());
+  Result<ShutOut> all = ShutOut();
+  for (const StoreEntry& folder : *folders) {
+    const std::string name = layout::unescape(folder.name).value_or("");
+    if (name.empty() || !folder.is_folder) continue;
+    const Result<std::string> owner = read_owner(store, name);
+    if (!owner && (owner.error().code == Code::kNotFound || owner.error().code == Code::kCorrupt)) continue;
+    Result<ShutOut> mended = owner ? follow_owner(store, name, *owner) : fail(owner.error());
+    if (!mended) all = mended;
+    if (all) all->merge(*mended);
+  }
+  return all;
 }
 
 std::string readers_of_simulation(const std::string& name) { return layout::name_folder(name) + "/.readers"; }
@@ -137,12 +181,6 @@ Result<std::set<std::string>> named_readers(Store& store, const std::string& nam
     readers.merge(*more);
   }
   return readers;
-}
-
-Result<bool> is_private(Store& store, const std::string& name) {
-  return folder_shards(store, layout::name_folder(name)).map([](const FolderShards& shards) {
-    return std::ranges::any_of(shards, &FolderShard::is_marked);
-  });
 }
 
 // Of calls that race, the last to set a list then finds that it was the newest, or sets it again.

@@ -19,9 +19,15 @@ struct Ownership {
   ShutOut shut_out;
 };
 
-// Gives the name to `user`, unless it has an owner. A user's new simulation is private from before its folder
-// exists. One that is not private stays so.
-Result<Ownership> take_name(Store& store, const std::string& name, const std::string& user);
+enum class Claimant : uint8_t { kWriter, kWindows };
+
+// Gives the name to `user`, unless it has an owner. Then it is private if that is a user, and a new one is so
+// from before its folder exists. kInvalid if a writer asks for a free name of windows.
+Result<Ownership> take_name(Store& store, const std::string& name, const std::string& user,
+                            Claimant claimant = Claimant::kWindows);
+
+// Makes every user's simulation private that is not. One that fails does not leave the others open.
+Result<ShutOut> mend_access(Store& store);
 
 // Folders of marks: the readers of one simulation, and of all of a user's.
 std::string readers_of_simulation(const std::string& name);
@@ -30,9 +36,6 @@ std::string readers_of_user(const std::string& user);
 std::string source_of_windows(const std::string& name);
 // All that are named for it.
 Result<std::set<std::string>> named_readers(Store& store, const std::string& name, const std::string& owner);
-
-// False for the pool's own, and for one of an earlier release that make_private() has not been called for.
-Result<bool> is_private(Store& store, const std::string& name);
 
 // Admits just its owner and its named readers to the simulation's folder, on every shard.
 Result<ShutOut> make_private(Store& store, const std::string& name, const std::string& owner);

@@ -87,6 +87,19 @@ SystemResult<> admit_only(const Descriptor& root, const std::string& folder, con
   return sync_folder(*opened).and_then([&] { return set; });
 }
 
+// A new folder inside it shows what the umask, or an inherited default list, makes of a mode.
+SystemResult<> give_usual_mode(const Descriptor& root, const std::string& folder) {
+  const auto opened = open_folder(root, folder);
+  if (!opened) return tl::unexpected(opened.error());
+  const std::string sample = ".mode-" + random_name();
+  if (::mkdirat(opened->number(), sample.c_str(), ACCESSPERMS) < 0) return last_error();
+  const mode_t mode = mode_of(*opened, sample) & (S_ISGID | ACCESSPERMS);
+  if (mode == 0 || ::unlinkat(opened->number(), sample.c_str(), AT_REMOVEDIR) < 0 ||
+      ::fchmod(opened->number(), mode) < 0)
+    return last_error();
+  return sync_folder(*opened);
+}
+
 AsStoreOwner::AsStoreOwner(const Descriptor& root, std::string folder) {
   struct stat marker {};
   if (::geteuid() != 0 || ::fstatat(root.number(), kStoreMarker, &marker, 0) < 0 || marker.st_uid == 0)

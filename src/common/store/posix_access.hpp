@@ -37,6 +37,9 @@ bool admits_anyone(const Descriptor& root, const std::string& folder);
 // file system refuses the list, the folder admits everyone or nobody.
 SystemResult<> admit_only(const Descriptor& root, const std::string& folder, const Admitted& admitted);
 
+// The mode that it would have been made with, but for a mark. Durable.
+SystemResult<> give_usual_mode(const Descriptor& root, const std::string& folder);
+
 // While it lasts, a thread of root's makes files as the account that made the store, if that also owns what
 // there is of `folder`. Helpers could otherwise not use what an operator's command has written.
 class AsStoreOwner {

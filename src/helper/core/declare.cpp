@@ -16,7 +16,7 @@ Result<std::string> claim_name(Store& store, const std::string& name, const Prin
   if (const Result<> is_free = who.is_pool() ? Result<>() : check_no_former_windows(store, name, who.user);
       !is_free)
     return fail(is_free.error());
-  const Result<Ownership> taken = take_name(store, name, who.user);
+  const Result<Ownership> taken = take_name(store, name, who.user, Claimant::kWriter);
   if (!taken) return fail(taken.error());
   for (const std::string& why : taken->shut_out) spdlog::warn("{}", why);
   return check_owner(name, taken->owner, who).map([&] { return taken->owner; });
@@ -44,10 +44,7 @@ Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, 
     store.expect_create(layout::declaration(id));
     store.expect_create(layout::epoch(id, 1));
   };
-  const bool is_free = lacks(layout::owner(id.name));
-  if (is_free && is_name_of_windows(id.name))
-    return fail(Code::kInvalid, "a name that ends as '{}' does is kept for the pool's statistics over steps",
-                id.name);
+  const bool is_free = lacks(layout::owner(id.name)) && !is_name_of_windows(id.name);
   if (is_free) store.expect_create(layout::owner(id.name));
   if (is_new && is_free) expect_run();
   const Result<std::string> owner = claim_name(store, id.name, who);

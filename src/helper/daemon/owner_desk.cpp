@@ -1,5 +1,8 @@
 #include "helper/daemon/owner_desk.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include "common/store/owners.hpp"
 #include "helper/daemon/expiry_order.hpp"
 #include "helper/daemon/share_order.hpp"
 #include "helper/upkeep/job.hpp"
@@ -31,6 +34,23 @@ OwnerDesk::OwnerDesk(Node& node) : node_(node) {
     };
     scope_.spawn(work_in_turn(work, caller));
   });
+  scope_.spawn(mend_when_oldest());
+}
+
+// An opening mends only its own simulation.
+Task<> OwnerDesk::mend_when_oldest() {
+  for (Duration pause = 1s;;) {
+    co_await sleep(node_.loop, pause);
+    const auto& helpers = node_.directory.by_age();
+    if (helpers.empty() || helpers.front()->identity.incarnation != node_.self.incarnation) continue;
+    const Result<ShutOut> mended = co_await node_.in_store(Lane::kOwners, mend_access);
+    if (mended) {
+      for (const std::string& why : *mended) spdlog::warn("{}", why);
+      co_return;
+    }
+    spdlog::warn("cannot yet make sure that users' results are private: {}", mended.error().message);
+    pause = std::min<Duration>(2 * pause, 60s);
+  }
 }
 
 Task<> OwnerDesk::look(SeeRun request, Caller caller) {

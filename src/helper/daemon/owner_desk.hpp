@@ -11,6 +11,7 @@ class OwnerDesk {
   explicit OwnerDesk(Node& node);
 
  private:
+  Task<> mend_when_oldest();
   Task<> look(SeeRun request, Caller caller);
   // `work` takes the store, and gives the reply.
   template <class Work>

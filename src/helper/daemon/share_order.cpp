@@ -58,16 +58,8 @@ std::string readers_text(const std::string& owner, const std::set<std::string>& 
                      fmt::join(readers, ", "));
 }
 
-// Showing a private simulation sets its folder's list too, so that what is shown is true.
-Result<> show_readers(Store& store, const std::string& name, const std::string& owner, bool closes,
-                      Printout& report) {
-  const Result<bool> is_shut = closes ? true : is_private(store, name);
-  if (!is_shut) return fail(is_shut.error());
-  if (!*is_shut) {
-    report.lines.push_back(
-        fmt::format("{}: whoever can read the store, until `tidepool share --apply`", name));
-    return {};
-  }
+// Showing a simulation sets its folder's list too, so that what is shown is true.
+Result<> show_readers(Store& store, const std::string& name, const std::string& owner, Printout& report) {
   const Result<ShutOut> shut_out = make_private(store, name, owner);
   if (!shut_out) return fail(shut_out.error());
   report.warnings.insert(report.warnings.end(), shut_out->begin(), shut_out->end());
@@ -85,7 +77,7 @@ Result<> show_each(Store& store, const ShareResults& order, const std::string& u
     if (order.name && order.name != name && order.name != source_of_windows(name)) continue;
     const Result<> shown = read_owner(store, name).and_then([&](const std::string& owner) {
       if (owner.empty() || (!user.empty() && owner != user)) return Result<>();
-      return show_readers(store, name, owner, order.apply || order.changes(), report);
+      return show_readers(store, name, owner, report);
     });
     if (!shown && shown.error().code != Code::kNotFound)
       errors.push_back(fmt::format("{}: {}", name, shown.error().message));
