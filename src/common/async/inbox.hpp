@@ -8,6 +8,7 @@
 #include <utility>
 #include <variant>
 
+#include "common/base/result.hpp"
 #include "common/env/loop.hpp"
 #include "common/env/workers.hpp"
 
@@ -127,12 +128,29 @@ inline Duration random_part(Loop& loop, Duration time) {
 // Between a half and one and a half times `time`, so that nodes which fail together do not retry together.
 inline Duration jittered(Loop& loop, Duration time) { return time / 2 + random_part(loop, time); }
 
+// Work that gives a Result has an exception, such as a failed allocation, as its error. So must all work
+// whose memory grows with its input.
+template <class T, class Work>
+T outcome_of_job(const Work& work) {
+  if constexpr (std::is_convertible_v<tl::unexpected<Error>, T>) {
+    try {
+      return work();
+    } catch (const std::bad_alloc&) {
+      return fail(Error{Code::kUnavailable, "out of memory"});
+    } catch (const std::exception& error) {
+      return fail(Error{Code::kUnavailable, error.what()});
+    }
+  } else {
+    return work();
+  }
+}
+
 // Runs `work` on a worker thread and delivers what it returns. It must own all that it uses.
 template <class T, class Work>
 void offload(Workers& workers, Lane lane, Work work, const Inbox<T>& results) {
   auto result = std::make_shared<std::optional<T>>();
   workers.run(
-      lane, [result, work = std::move(work)] { result->emplace(work()); },
+      lane, [result, work = std::move(work)] { result->emplace(outcome_of_job<T>(work)); },
       [result, results] { results.push(std::move(**result)); });
 }
 

@@ -1,4 +1,5 @@
-// Lets a limited number of tasks do something at once, in the order in which they asked.
+// Lets a limited number of tasks do something at once, in the order in which they asked. A task may
+// count as several, for instance as its bytes.
 #pragma once
 
 #include "common/async/inbox.hpp"
@@ -10,11 +11,13 @@ namespace tp {
 class Semaphore {
   struct Place {
     Bell called;
+    size_t weight = 1;
     bool has_permit = false;
   };
   struct GiveBack {
     std::list<Place>::iterator place;
     void operator()(Semaphore* semaphore) const {
+      if (place->has_permit) semaphore->held_ -= place->weight;
       (place->has_permit ? semaphore->holding_ : semaphore->waiting_).erase(place);
       semaphore->call_next();
     }
@@ -26,8 +29,9 @@ class Semaphore {
 
   Semaphore(Loop& loop, size_t at_once) : loop_(loop), at_once_(at_once) {}
 
-  Task<Permit> take() {
-    const auto place = waiting_.insert(waiting_.end(), Place{Bell(loop_)});
+  // One that is heavier than the limit goes alone.
+  Task<Permit> take(size_t weight = 1) {
+    const auto place = waiting_.insert(waiting_.end(), Place{Bell(loop_), std::min(weight, at_once_)});
     Permit permit(this, GiveBack{place});
     call_next();
     co_await place->called;
@@ -36,7 +40,8 @@ class Semaphore {
 
  private:
   void call_next() {
-    while (!waiting_.empty() && holding_.size() < at_once_) {
+    while (!waiting_.empty() && held_ + waiting_.front().weight <= at_once_) {
+      held_ += waiting_.front().weight;
       waiting_.front().has_permit = true;
       waiting_.front().called.ring();
       holding_.splice(holding_.end(), waiting_, waiting_.begin());
@@ -45,6 +50,7 @@ class Semaphore {
 
   Loop& loop_;
   size_t at_once_;
+  size_t held_ = 0;
   std::list<Place> waiting_;
   std::list<Place> holding_;
 };

@@ -4,9 +4,14 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <system_error>
 #include <utility>
 
 namespace tp {
+
+Crew::Crew(const char* name, size_t max_threads, Started /*at_once*/) : Crew(name, max_threads) {
+  if (!start_thread()) throw std::system_error(EAGAIN, std::generic_category(), "cannot start a thread");
+}
 
 void Crew::stop() {
   {
@@ -18,27 +23,39 @@ void Crew::stop() {
 }
 
 void Crew::add(std::function<void()> job) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (stopping_) return;
-    jobs_.push_back(std::move(job));
-    if (jobs_.size() + busy_ > threads_.size() && threads_.size() < max_threads_) start_thread();
+  std::unique_lock lock(mutex_);
+  if (stopping_) return;
+  if (jobs_.size() + busy_ >= threads_.size() && threads_.size() < max_threads_) start_thread();
+  if (threads_.empty()) {
+    lock.unlock();
+    return job();
   }
+  jobs_.push_back(std::move(job));
+  lock.unlock();
   changed_.notify_one();
 }
 
-void Crew::start_thread() {
+bool Crew::start_thread() {
   sigset_t all;
   sigset_t before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
-  threads_.emplace_back([this] { serve(); });
+  bool has_started = true;
+  try {
+    threads_.emplace_back([this] { serve(); });
+  } catch (const std::exception&) {
+    has_started = false;
+  }
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return has_started;
 }
 
 void Crew::serve() {
+  constexpr int kLowestPriority = 19;
   pthread_setname_np(pthread_self(), name_);
-  [[maybe_unused]] const int priority = ::nice(niceness_);  // On Linux, this thread's alone.
+  [[maybe_unused]] const int priority = ::nice(niceness_);     // On Linux, this thread's alone.
+  if (const sched_param none{}; niceness_ >= kLowestPriority)  // Even that would take a share of a busy core.
+    pthread_setschedparam(pthread_self(), SCHED_IDLE, &none);
   std::unique_lock lock(mutex_);
   while (true) {
     changed_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <future>
 #include <vector>
 
 namespace tp {
@@ -18,10 +17,9 @@ Result<> for_each_in_parallel(size_t count, size_t threads, const std::function<
     }
     return {};
   };
-  // With both policies, a process at its thread limit does the work on fewer threads.
   std::vector<std::future<Result<>>> others;
   for (size_t thread = 1; thread < std::min(threads, count); ++thread) {
-    others.push_back(std::async(std::launch::async | std::launch::deferred, take_work));
+    others.push_back(std::async(kOnAThreadIfAny, take_work));
   }
   Result<> outcome = take_work();
   for (auto& other : others) {

@@ -74,6 +74,8 @@ Result<T> deserialize(ByteSpan bytes) {
     T value{};
     parse_msgpack(bytes).get().convert(value);
     return value;
+  } catch (const std::bad_alloc&) {  // It proves nothing of the bytes.
+    return fail(Code::kUnavailable, "out of memory");
   } catch (const std::exception& error) {
     return fail(Code::kCorrupt, "malformed data: {}", error.what());
   }

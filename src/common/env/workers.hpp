@@ -17,6 +17,7 @@ enum class Lane : uint8_t {
   kUpkeep,    // Windows and expiry, at low priority.
   kOwners,    // What users have done to their results, such as deleting them.
 };
+constexpr size_t kLanes = 9;
 
 // Runs blocking work away from the loop.
 class Workers {

@@ -98,7 +98,7 @@ class Agreement {
       if (std::ranges::count(own_, file.name) == 0) own_.push_back(file.name);
     }
     for (const std::string& name : own_) {
-      const auto when = removals.size() < 4 ? std::launch::async : std::launch::deferred;
+      const auto when = removals.size() < 4 ? kOnAThreadIfAny : std::launch::deferred;
       removals.push_back(std::async(when, [&] { return store_.remove(folder_ + '/' + name); }));
     }
     for (const auto& removal : removals) removal.wait();
@@ -230,8 +230,7 @@ class AgreeingStore final : public Store {
     if (errands_.size() == kMostExpected && is_over(errands_.front())) errands_.pop_front();
     if (errands_.size() == kMostExpected) return false;
     errands_.push_back(
-        {std::move(key), agreement,
-         std::async(std::launch::async | std::launch::deferred, std::move(work), std::ref(*agreement))});
+        {std::move(key), agreement, std::async(kOnAThreadIfAny, std::move(work), std::ref(*agreement))});
     return true;
   }
 

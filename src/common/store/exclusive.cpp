@@ -11,12 +11,13 @@ namespace {
 // The creates run at once, since some servers test the condition and write in two separate steps. With
 // several gateways they go to different ones. Each writer's file holds its number.
 Result<> race_two_creates(Store& store, const std::string& key) {
-  std::latch start(2);
-  const auto create = [&](const char* number) {
-    start.arrive_and_wait();
-    return store.create(key, {Buffer(std::string(number))});
-  };
-  auto racer = std::async(std::launch::async, create, "2");
+  std::latch start(1);
+  const auto create = [&](const char* number) { return store.create(key, {Buffer(std::string(number))}); };
+  auto racer = std::async(kOnAThreadIfAny, [&] {
+    start.count_down();
+    return create("2");
+  });
+  if (racer.wait_for(std::chrono::seconds(0)) != std::future_status::deferred) start.wait();
   const Result<bool> first = create("1");
   const Result<bool> second = racer.get();
   if (!first) return fail(first.error());

@@ -68,7 +68,7 @@ Result<bool> inspect_shards(std::span<const Shard> shards) {
   std::vector<std::future<Result<std::optional<Marker>>>> markers;
   markers.reserve(shards.size());
   for (const Shard& shard : shards) {
-    markers.push_back(std::async(*ready ? std::launch::async : std::launch::deferred, read_marker,
+    markers.push_back(std::async(*ready ? kOnAThreadIfAny : std::launch::deferred, read_marker,
                                  std::ref(*shard.store), kShardMarker));
   }
   std::optional<Marker> later = *ready;  // Any marker that was written after that of the shard at hand.

@@ -69,7 +69,7 @@ class ShardedStore final : public Store {
     std::vector<std::future<Result<std::vector<StoreEntry>>>> listings;
     listings.reserve(shards_.size());
     for (Store* part : parts()) {
-      listings.push_back(std::async(std::launch::async, [part, &folder] { return part->list(folder); }));
+      listings.push_back(std::async(kOnAThreadIfAny, [part, &folder] { return part->list(folder); }));
     }
     std::vector<StoreEntry> merged;
     for (auto& listing : listings) {

@@ -25,7 +25,7 @@ Action define(CLI::App& app) {
       ->allow_extra_args(false)
       ->delimiter(',')
       ->transform(trim);
-  app.add_flag("--apply", "Set the folders' access lists afresh, as every use of this command does");
+  app.add_flag("--apply")->description("Set the folders' access lists afresh, as every `share` does");
   return [=] {
     return read_pool_file(*path)
         .and_then([&](const PoolFile& pool) { return AdminClient(pool).share_results(*order); })

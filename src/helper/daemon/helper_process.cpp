@@ -8,7 +8,6 @@
 
 #include <csignal>
 #include <cstdlib>
-#include <thread>
 
 #include "common/async/task.hpp"
 #include "common/base/machine.hpp"
@@ -154,10 +153,8 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   announce_phase(config.dir, HelperPhase::kDrained);
   spdlog::info("drained; {} may be deleted", config.dir);
   // Nothing here is needed any more, so a thread that hangs on the disk or in the store is not waited for.
-  std::thread([] {
-    std::this_thread::sleep_for(2s);
-    std::_Exit(0);
-  }).detach();
+  std::signal(SIGALRM, [](int /*signal*/) { std::_Exit(0); });
+  alarm(2);
   if (const std::optional<Error> refusal = store.refusal()) return fail(*refusal);
   return {};
 }
@@ -200,6 +197,10 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   etcd.on_gone_back = [] { restart_process("etcd has been emptied or restored"); };
   const std::unique_ptr<Kv> kv = open_etcd(*loop, std::move(etcd));
   const std::unique_ptr<Workers> workers = loop->workers();
+  // Each lane gets a thread now, before a burst in another can take the last that the system allows.
+  for (size_t lane = 0; lane < kLanes; ++lane)
+    workers->run(
+        static_cast<Lane>(lane), [] {}, [] {});
   return serve(*loop, config, store, {*loop, **network, *kv, *workers, store, **records, **votes});
 }
 

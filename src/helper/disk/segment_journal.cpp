@@ -98,7 +98,7 @@ class SegmentJournal final : public Journal {
   Courier courier_;
   const SegmentFolder folder_;
   const uint64_t segment_bytes_;
-  Crew readers_{"tp-journal-read", 2};  // They delete files too.
+  Crew readers_{"tp-journal-read", 2, Crew::Started()};  // They delete files too.
   Catalog catalog_{segment_bytes_,
                    [this](Salt segment) { readers_.add([this, segment] { folder_.remove(segment); }); }};
   std::vector<EntryId> recovered_;
@@ -122,8 +122,8 @@ class SegmentJournal final : public Journal {
   Generation generation_ = 0;
   uint64_t bytes_since_look_ = 0;
 
-  Crew syncers_{"tp-journal-sync", 8};
-  Crew writer_thread_{"tp-journal", 1};
+  Crew syncers_{"tp-journal-sync", 8, Crew::Started()};
+  Crew writer_thread_{"tp-journal", 1, Crew::Started()};
 };
 
 SegmentJournal::~SegmentJournal() {

@@ -66,7 +66,7 @@ class Http {
   std::promise<void> ended_;
   std::mutex mutex_;
   std::vector<std::function<void()>> orders_;
-  Crew thread_{"tp-etcd", 1};
+  Crew thread_{"tp-etcd", 1, Crew::Started()};
 };
 
 }  // namespace tp::etcd

@@ -64,7 +64,8 @@ void end_with_folder(const PoolFolder& folder, const fs::path& home) {
   const int own = open((home / kLockName).c_str(), O_PATH | O_CLOEXEC);
   const int shared = open(folder.command_lock().c_str(), O_PATH | O_CLOEXEC);
   if (own < 0 || shared < 0) return;
-  static Crew& watcher = *new Crew("tp-folder", 1);  // Never destroyed, since its job does not return.
+  // Never destroyed, since its job does not return.
+  static Crew& watcher = *new Crew("tp-folder", 1, Crew::Started());
   watcher.add([=] {
     while (!is_deleted(own) || !is_deleted(shared)) std::this_thread::sleep_for(kLookPeriod);
     kill_orphans(folder);
