@@ -171,9 +171,9 @@ def test_a_connection_that_another_has_overtaken_may_end_a_new_step(shared_pool,
 
 
 def test_steps_that_are_begun_again_after_a_conflict_are_saved(shared_pool, connection):
-    late = connection.open("again", writer=0, writers=1)
+    late = connection.open("anew", writer=0, writers=1)
     with tidepool.connect(shared_pool.file) as other:
-        write(other.open("again", writer=0, writers=1), 0, ONES)
+        write(other.open("anew", writer=0, writers=1), 0, ONES)
     with paused(shared_pool):
         for number in range(1, 13):
             late.step(number).submit()
@@ -182,8 +182,8 @@ def test_steps_that_are_begun_again_after_a_conflict_are_saved(shared_pool, conn
     for number in range(1, 13):
         late.step(number).submit()
     late.flush()
-    published(shared_pool, "again", 12)
-    assert tidepool.results(shared_pool.store)["again"].steps() == list(range(13))
+    published(shared_pool, "anew", 12)
+    assert tidepool.results(shared_pool.store)["anew"].steps() == list(range(13))
 
 
 def test_the_steps_behind_a_conflict_fail_with_it(shared_pool, connection):
