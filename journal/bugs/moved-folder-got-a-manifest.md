@@ -13,4 +13,4 @@ In a later step the same leaves a manifest outside the archive.
 
 **Cost.** One `stat` for each step.
 
-**What is left.** In S3, in a sharded store and between file systems, a move is a copy and a deletion of one file after another, which no check can be atomic with. There a run must be closed before it is moved. `test_a_run_that_is_moved_in_a_bucket_while_a_step_is_published_leaves_no_manifest` is expected to fail.
+**Later.** In S3 and in shards no check can be atomic with a move, and up to eight manifests stayed behind. The assembler now looks afterwards. It copies such a manifest aside before it removes it, and it comes back with the folder: `test_a_run_that_is_moved_in_a_bucket_while_a_step_is_published_leaves_no_manifest`. [A held folder](../run-folder.md) has replaced the look at the parent.

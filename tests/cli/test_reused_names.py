@@ -69,7 +69,7 @@ def test_a_store_that_does_not_answer_is_not_taken_to_have_the_run(make_pool, mo
             sim.finish(0)
         assert list(published(pool, "jet", 0)["u"][:]) == [2, 2]
         assert stored(pool, "jet").state() == "finished"
-        assert "jet/r/manifests/000000000000" not in bucket.objects  # The first run's requests may still come.
+        assert "jet/r/manifests/000000000000" not in bucket.objects  # The first run's keys.
         pool.kill()
 
 

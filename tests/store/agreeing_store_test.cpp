@@ -237,6 +237,18 @@ TEST_F(AgreeingStore, CreatesThatFailLeaveOneBallotAndTheVoteThatCounts) {
   EXPECT_EQ(files(), 1);
 }
 
+TEST_F(AgreeingStore, AVoteThatIsReadWronglyIsNotAdopted) {
+  const std::string key = "jet/r/manifests/0";
+  fail_to_create(key, 5, 100);
+  const std::string ballots = "jet/r/" + must(store->list("jet/r")).at(0).name;
+  const std::string vote = ballots + '/' + must(store->list(ballots)).back().name;
+  must(store->put(vote, text("4")));
+  EXPECT_FALSE(create(key, 6));
+  must(store->put(vote, text("5")));
+  EXPECT_FALSE(must(create(key, 6)));
+  EXPECT_EQ(text_at(*store, key), "5");
+}
+
 TEST_F(AgreeingStore, CallersThatFailDoNotLetOthersWriteTwoVersions) {
   for (int race = 0; race < 30; ++race) {
     const std::string key = fmt::format("jet/r/manifests/{}", race);

@@ -1,0 +1,11 @@
+# `finish` returned before the store said closed
+
+**Found** by a check of the manual. A folder that was renamed at once read as open for good, in 57 of 60 tries.
+
+**Cause.** A writer left once its last step was published, and the pool closed the run afterwards.
+
+**Fix.** A helper holds that answer back until the store has the mark, for at most a second. If closing takes longer, as with a paused member, `finish` still returns first.
+
+**Test.** `test_a_run_can_be_renamed_as_soon_as_it_is_finished` in `tests/cli/test_reused_names.py`.
+
+**Cost.** `finish` takes as long as the closing does.
