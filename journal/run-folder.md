@@ -32,7 +32,7 @@ Readers first looked at the declaration after every read. An export of 65 steps 
 ## Cost
 
 - A nested run's declaration has version 4, which earlier releases refuse.
-- One empty file for each run name in a bucket, for good, and two more requests for a new run.
+- One empty file for each run name in a bucket, for good, and three more requests for a new run, one of them in turn.
 - A small read before each removal, and before and after each mark. Throughput was not measured.
 
 ## What is left

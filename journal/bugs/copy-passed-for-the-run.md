@@ -8,6 +8,6 @@
 
 A new uid for each copy would spare that refusal, but means rewriting a declaration, which everything else takes never to change.
 
-**Test.** `test_an_earlier_copy_is_not_taken_for_the_run_that_went_on_from_it` in `tests/cli/test_reused_names.py`.
+**Test.** `test_an_earlier_copy_is_not_taken_for_the_run_that_went_on_from_it` in `tests/cli/test_reused_names.py`. The tester's two scripts now end in their set-up, with that refusal.
 
 **Cost.** A listing for each link of a run that has been resumed.

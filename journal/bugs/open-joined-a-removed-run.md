@@ -6,8 +6,10 @@
 
 **Fix.** A request to open carries the uid that the store has shown since it began. No helper answers from an entry with another uid: it asks the store first, and waits. One more helper than may fail is asked in turn, so a hung mount costs 0.2 s.
 
-Joining a run that has a living writer while the store is down was considered. A job that was killed a moment ago looks alive, so that would have left the bug in its commonest form.
+At first `open` also waited while the store was down. That broke the promise that sends go on in an outage, for ranks that open late. So a run with a live ledger is still joined if every look fails, or none ends in 4 s.
 
-**Test.** In `tests/cli/test_reused_names.py`, `test_every_job_of_a_removed_name_gets_a_new_run` and `test_a_store_that_does_not_answer_is_not_taken_to_have_the_run`.
+**What is left.** A job that is run again during an outage, before its removed run has gone idle, joins that run. Nothing can tell it from a late rank. Its new blocks go aside, and it gets `Closed` once the store is back.
 
-**Cost.** `open` now waits while the store is down, also for a run that other ranks are writing. Ranks that have opened their run go on.
+**Test.** In `tests/cli/test_reused_names.py`, `test_every_job_of_a_removed_name_gets_a_new_run` and `test_a_slow_store_is_not_taken_to_have_the_run`.
+
+**Cost.** A look at the store for each open, and 4 s while the store hangs.

@@ -48,8 +48,7 @@ def test_every_job_of_a_removed_name_gets_a_new_run(shared_pool, tmp_path):
         (shared_pool.store / "again/r").rename(tmp_path / str(value))
 
 
-@pytest.mark.parametrize("fault", ["slow", "failing"])
-def test_a_store_that_does_not_answer_is_not_taken_to_have_the_run(make_pool, monkeypatch, fault):
+def test_a_slow_store_is_not_taken_to_have_the_run(make_pool, monkeypatch):
     with serve_bucket(monkeypatch) as bucket:
         pool = make_pool(3, "--store", bucket.location)
         with job(pool, "jet") as sim:
@@ -61,7 +60,7 @@ def test_a_store_that_does_not_answer_is_not_taken_to_have_the_run(make_pool, mo
 
         def strike(key):
             if key.endswith("/declaration") and time.monotonic() < mended:
-                return time.sleep(0.6) if fault == "slow" else (400, "InvalidRequest")
+                time.sleep(0.6)
 
         bucket.refusal_of_read = strike
         with job(pool, "jet") as sim:
@@ -71,6 +70,19 @@ def test_a_store_that_does_not_answer_is_not_taken_to_have_the_run(make_pool, mo
         assert stored(pool, "jet").state() == "finished"
         assert "jet/r/manifests/000000000000" not in bucket.objects  # The first run's keys.
         pool.kill()
+
+
+def test_a_job_that_joins_a_removed_run_in_an_outage_is_told_and_its_blocks_go_aside(pool, tmp_path):
+    with job(pool, "jet") as sim:
+        send(sim, 0, 1)
+    (pool.store / "jet/r").rename(tmp_path / "archive")
+    pool.store.rename(tmp_path / "unmounted")
+    with pytest.raises(tidepool.Closed, match="removed from the store"), job(pool, "jet") as sim:
+        send(sim, 1, 2)
+        (tmp_path / "unmounted").rename(pool.store)
+        sim.finish(1)
+    pool.down()
+    assert any(pool.store.glob(".removed/*/jet/r/steps/*1/*.pack"))
 
 
 def test_a_close_while_the_folder_is_away_is_completed_once_it_is_back(shared_pool, tmp_path):

@@ -48,6 +48,7 @@ class WholeStepFiles : public testing::WithStore {
       sum.add(std::move(pack));
     }
     StepDraft draft = draft_whole_step(run, 0, parts, sum).value();
+    draft.manifest.run = run.id.uid;
     EXPECT_TRUE(store->put(key_of("0.index"), finish_index(draft.manifest, draft.index, "0.index")));
     EXPECT_TRUE(note_step_number(*store, run.id, 0, 41, false));
     EXPECT_TRUE(store->put(layout::manifest(run.id, 0), {encode_manifest(draft.manifest)}));

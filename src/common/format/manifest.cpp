@@ -89,9 +89,7 @@ Result<> check_result(const Manifest& manifest, const FieldSpec& field, const Fi
 }
 
 Buffer encode_manifest(const Manifest& manifest) {
-  if (manifest.whole) return wrap_bytes(FileKind::kManifest, serialize(manifest), 2);
-  const auto& [step, label, published_unix_ms, files, fields, whole] = manifest;
-  return wrap(FileKind::kManifest, std::tie(step, label, published_unix_ms, files, fields));
+  return wrap_bytes(FileKind::kManifest, serialize(manifest), manifest.whole ? 2 : 1);
 }
 
 Result<> check_manifest(const Declaration& declaration, const Manifest& manifest) {
@@ -109,7 +107,7 @@ Result<Manifest> decode_manifest(const Declaration& declaration, ByteSpan bytes)
 
 Manifest build_manifest(const Declaration& declaration, StepIndex step,
                         std::span<const PackedRecord> records) {
-  Manifest manifest{.step = step, .label = agreed_label(records)};
+  Manifest manifest{.step = step, .label = agreed_label(records), .run = declaration.id.uid};
   std::vector<FieldResult> results(declaration.fields.size());
   std::map<std::string_view, uint32_t> file_numbers;
   for (const PackedRecord* record : one_for_each_slot(records)) {

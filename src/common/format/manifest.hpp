@@ -55,7 +55,8 @@ struct Manifest {
   std::vector<std::string> files;  // Names in the step's folder. Any other file there is garbage.
   std::vector<FieldResult> fields;
   std::optional<WholeStep> whole;  // In a run of whole steps. There are then no `fields`.
-  MSGPACK_DEFINE(step, label, published_unix_ms, files, fields, whole)
+  RunUid run = RunUid::kUnknown;   // Earlier releases did not say.
+  MSGPACK_DEFINE(step, label, published_unix_ms, files, fields, whole, run)
 };
 
 Buffer encode_manifest(const Manifest& manifest);

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "common/base/digest.hpp"
+#include "common/format/envelope.hpp"
 #include "common/format/layout.hpp"
 #include "common/store/keys.hpp"
 
@@ -65,10 +66,12 @@ class Agreement {
       Result<Buffer> earlier = store_.read_all(folder_ + '/' + vote->name);
       if (!earlier && earlier.error().code == Code::kNotFound) return std::nullopt;
       if (!earlier) return fail(earlier.error());
+      if (!is_intact(vote->name, *earlier))
+        return fail(Code::kUnavailable, "{}/{} was damaged when it was read", folder_, vote->name);
       value = std::move(*earlier);
     }
     has_voted_ = true;
-    const Result<bool> chosen = cast(ballot_ + std::string(kValueSuffix), {value});
+    const Result<bool> chosen = cast(ballot_ + ending_for(value), {value});
     if (!chosen.value_or(false)) return nothing(chosen);
     return value;
   }
@@ -125,6 +128,15 @@ class Agreement {
     return layout::number_in(file.name.substr(0, kRoundDigits));
   }
   static bool is_vote(const StoreEntry& file) { return file.is_file_ending(kValueSuffix); }
+
+  // Whoever adopts a vote writes it anew, so its name has its checksum. Earlier releases put none there.
+  static std::string ending_for(const Buffer& value) {
+    return fmt::format("_{:016x}{}", checksum(value.span()), kValueSuffix);
+  }
+  static bool is_intact(const std::string& vote, const Buffer& value) {
+    return vote.find('_') == std::string::npos ? check_envelope(value.span()).has_value()
+                                               : vote.ends_with(ending_for(value));
+  }
 
   static Result<std::optional<Buffer>> nothing(const Result<bool>& cast) {
     return cast.map([](bool /*leads*/) { return std::optional<Buffer>(); });

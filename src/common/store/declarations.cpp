@@ -21,12 +21,6 @@ bool has_ledger(const RunId& run, const Entries& entries) {
          has_entry(run, entries, layout::manifest_folder(run));
 }
 
-Result<bool> is_name_used(Store& store, const RunId& run) {
-  return is_folder_store(store).and_then([&](bool is_folder) {
-    return is_folder ? Result<bool>(false) : has_file(store, layout::used_name(run));
-  });
-}
-
 // A request that was on its way when the folder was removed may have left a file there, but not `intact`,
 // which comes with the declaration. Earlier releases wrote none.
 Result<bool> was_declared(Store& store, const RunId& run, const Entries& entries) {
@@ -158,10 +152,8 @@ Result<RunInfo> declare_run(Store& store, RunInfo mine) {
   return mark_name_used(store, info->declaration.id).and_then([&] { return std::move(info); });
 }
 
-Result<RunInfo> declare_new_run(Store& store, RunInfo mine) {
-  return is_name_used(store, mine.declaration.id).and_then([&](bool is_used) {
-    return create_declaration(store, std::move(mine), is_used);
-  });
+Result<RunInfo> declare_new_run(Store& store, RunInfo mine, bool is_name_used) {
+  return create_declaration(store, std::move(mine), is_name_used);
 }
 
 Result<RunInfo> read_run_info(Store& store, const RunId& run) {
@@ -224,12 +216,18 @@ Result<bool> is_folder_store(Store& store) {
   return store.root().map([](const StoreRoot* root) { return root != nullptr; });
 }
 
-Result<> mark_name_used(Store& store, const RunId& run) {
+Result<bool> is_name_used(Store& store, const RunId& run) {
+  return is_folder_store(store).and_then([&](bool is_folder) {
+    return is_folder ? Result<bool>(false) : has_file(store, layout::used_name(run));
+  });
+}
+
+Result<> mark_name_used(Store& store, const RunId& run, bool is_likely_new) {
   const Result<bool> is_folder = is_folder_store(store);
   if (!is_folder) return fail(is_folder.error());
   if (*is_folder || is_nested(run.uid)) return {};
   const std::string mark = layout::used_name(run);
-  return has_file(store, mark).and_then([&](bool is_there) {
+  return (is_likely_new ? false : has_file(store, mark)).and_then([&](bool is_there) {
     return is_there ? Result<>() : store.put(mark, {});
   });
 }

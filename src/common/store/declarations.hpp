@@ -12,7 +12,7 @@ namespace tp {
 // new runs alone.
 Result<RunInfo> declare_run(Store& store, RunInfo mine);
 // The same, for a caller that has seen that the run has no folder, and that will call mark_name_used().
-Result<RunInfo> declare_new_run(Store& store, RunInfo mine);
+Result<RunInfo> declare_new_run(Store& store, RunInfo mine, bool is_name_used);
 // Its id has the uid. kNotFound if the run was never declared, or `run` has a uid and the store has another
 // of its name. kCorrupt if its declaration is damaged or lost.
 Result<RunInfo> read_run_info(Store& store, const RunId& run);
@@ -31,6 +31,7 @@ Result<bool> is_in_store(Store& store, const RunId& run);
 // True for one folder, in which a run's folder can be held open. False for a bucket, and for shards.
 Result<bool> is_folder_store(Store& store);
 // In any other store, has every later run of this name nested, out of reach of this one's late requests.
-Result<> mark_name_used(Store& store, const RunId& run);
+Result<> mark_name_used(Store& store, const RunId& run, bool is_likely_new = false);
+Result<bool> is_name_used(Store& store, const RunId& run);
 
 }  // namespace tp

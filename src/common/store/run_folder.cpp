@@ -20,9 +20,11 @@ Result<> RunFolder::check() {
   return check_declaration(store_, run_, declaration_).map([this](uint64_t found) { declaration_ = found; });
 }
 
-// Steps are written only by a run's ledger and holders, and the ledger has marked the name.
+// Steps and links come only after the ledger has marked the name.
 Result<> RunFolder::fence_off_namesakes(const std::string& key) {
-  if (is_name_marked_ || is_within(layout::steps_folder(run_), key)) return {};
+  if (is_name_marked_ || is_within(layout::epoch_folder(run_), key) ||
+      is_within(layout::steps_folder(run_), key))
+    return {};
   return mark_name_used(store_, run_).map([this] { is_name_marked_ = true; });
 }
 

@@ -36,13 +36,17 @@ Result<> check_files(const RunId& run, const Manifest& manifest, const Listing& 
   return {};
 }
 
-// A run that has only lost its declaration goes on.
+// A run that has only lost its declaration goes on, if the manifest names it.
 Result<> check_is_of_run(RunFolder& folder, const Manifest& manifest) {
   const RunId& run = folder.run();
   const std::string key = layout::manifest(run, manifest.step);
+  const bool can_tell =
+      manifest.run != RunUid::kUnknown && run.uid != RunUid::kUnknown && run.uid != uid_of_earlier_run(run);
+  if (can_tell && manifest.run != run.uid) return damaged(key, "it is the manifest of another run");
   const Result<RunInfo> info = read_run_info(folder.whole_store(), run);
   if (!info && info.error().code == Code::kNotFound) return fail(removed_error(run));
-  if (!info) return info.error().code == Code::kCorrupt ? Result<>() : fail(info.error());
+  if (!info)
+    return info.error().code == Code::kCorrupt && manifest.run == run.uid ? Result<>() : fail(info.error());
   const Result<> fits = check_manifest(info->declaration, manifest);
   return fits ? fits : damaged(key, fits.error().message);
 }

@@ -26,7 +26,14 @@ Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, 
                                   const PoolName& pool, int64_t unix_ms) {
   const RunId id = declaration.id.by_name();
   const std::string folder = layout::name_folder(id.name);
-  const Result<std::vector<StoreEntry>> entries = store.list(folder);
+  Result<std::vector<StoreEntry>> entries;
+  Result<bool> is_used;
+  const Result<> looked = store.overlap(2, [&](size_t index) {
+    if (index == 0) entries = store.list(folder);
+    if (index == 1) is_used = is_name_used(store, id);
+    return Result<>();
+  });
+  if (!looked || !is_used) return fail(looked ? is_used.error() : looked.error());
   if (!entries) return fail(entries.error());
   const auto lacks = [&](const std::string& key) {
     return std::ranges::count(*entries, key.substr(folder.size() + 1), &StoreEntry::name) == 0;
@@ -55,7 +62,7 @@ Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, 
   if (!sequence) return fail(sequence.error());
   // The clock puts it after runs that have been moved out of the store, and tells it from one of its name.
   const RunInfo mine{declaration, *owner, std::max(*sequence, static_cast<uint64_t>(unix_ms))};
-  Result<RunInfo> info = is_new ? declare_new_run(store, mine) : declare_run(store, mine);
+  Result<RunInfo> info = is_new ? declare_new_run(store, mine, *is_used) : declare_run(store, mine);
   if (!info) return fail(info.error());
   if (const Result<> noted = enlist_if_asked(store, *info); !noted) return fail(noted.error());
   // If another has declared it meanwhile and gone on, the create of its first link shows that.

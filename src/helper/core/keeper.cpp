@@ -74,6 +74,8 @@ void Keeper::wake(const RunId& run, bool is_new) {
 }
 
 void Keeper::close(const RunId& run) {
+  const RunRef known = node_.directory.run(run);
+  wishes_[run].closes_again = known && known->ledger.is_half_closed;
   wishes_[run].close_until = node_.loop.now() + kWishTime;
   review_soon(run);
 }
@@ -156,7 +158,9 @@ std::optional<Duty> Keeper::duty(const RunId& id, Chore chore) const {
   Concerns concerns{.is_in_doubt = in_doubt_.contains(id)};
   if (const auto wish = wishes_.find(id); wish != wishes_.end()) {
     concerns.to_resume = node_.loop.now() < wish->second.resume_until && !node_.draining();
-    concerns.to_close = node_.loop.now() < wish->second.close_until;
+    const RunRef run = node_.directory.run(id);
+    const bool is_served = run && run->ledger.is_half_closed && !wish->second.closes_again;
+    concerns.to_close = node_.loop.now() < wish->second.close_until && !is_served;
   }
   return duties_.of(id, chore, concerns);
 }

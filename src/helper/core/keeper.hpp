@@ -28,6 +28,7 @@ class Keeper {
   struct Wishes {
     Instant resume_until;
     Instant close_until;
+    bool closes_again = false;  // The run was half closed when that was asked for.
     bool is_new = false;
   };
   struct Tending {

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kOpenTime = 3s;
 constexpr Duration kLongestEntry = 60s;
+constexpr Duration kStoreIsDownAfter = 4s;
 constexpr Duration kHintTime = 300ms;
 constexpr size_t kEntriesAtOnce = 8;
 constexpr size_t kPacersAtOnce = 2;
@@ -84,7 +85,15 @@ Task<Result<>> Opener::prove(ArrangeRun& request, Instant& deadline) {
     const RunRef known = candidate(request);
     const RunId& id = known->declaration.id;
     const Inbox<Result<RunMarks>> looking = looks_.look({.run = id, .opened = known->ledger.opened});
-    const std::optional<Result<RunMarks>> found = co_await looking.within(kLongestEntry);
+    // Sends go on in an outage, also those of a rank that opens late. If the run then turns out to have been
+    // removed, its blocks go aside, and its writers are told.
+    const bool is_live = !known->ledger.parked() && !known->closed() && request.removed.empty();
+    const std::optional<Result<RunMarks>> found =
+        co_await looking.within(is_live ? kStoreIsDownAfter : kLongestEntry);
+    if (is_live && (!found || !*found)) {
+      request.stored = id.uid;
+      continue;
+    }
     if (!found) co_return fail(Code::kUnavailable, "the store does not answer");
     if (!*found) co_return fail(Code::kUnavailable, "{}", found->error().message);
     if ((*found)->is_earlier_copy) co_return fail(earlier_copy_error(id));

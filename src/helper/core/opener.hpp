@@ -26,7 +26,7 @@ struct ArrangeRun {
   std::optional<Declaration> declaration;  // Without one, `run` has a uid, and kClosed means removed.
   std::string user;
   // The pool may still have runs of that name whose folders have gone. So a name leads only to a run that the
-  // store has shown since the open began.
+  // store has shown since the open began, or to a live one if the store is down.
   RunUid stored{};
   std::set<RunUid> removed;
   uint32_t ahead = 0;  // Helpers that were asked before this one, and may still be at work.

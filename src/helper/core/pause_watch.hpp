@@ -5,6 +5,7 @@
 
 #include "common/async/inbox.hpp"
 #include "common/async/task.hpp"
+#include "common/base/result.hpp"
 
 namespace tp {
 

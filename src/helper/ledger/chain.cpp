@@ -225,28 +225,26 @@ Result<> record_epoch(Store& store, const RunId& run, const Epoch& epoch) {
 
 Result<Epoch> create_epoch(Store& store, const RunEntry& run, const Epoch& next) {
   const RunId& id = run.declaration.id;
-  const Result<bool> is_there = is_in_store(store, id);
-  if (!is_there) return fail(is_there.error());
   const std::string key = layout::epoch(id, next.number);
   RunFolder folder(store, id);
   if (!run.ledger.parked()) {
-    return first_of(folder, *is_there ? key : aside(id, key), FileKind::kEpoch, next)
-        .map_error(try_again_if_removed);
+    return is_in_store(store, id).and_then([&](bool is_there) {
+      return first_of(folder, is_there ? key : aside(id, key), FileKind::kEpoch, next)
+          .map_error(try_again_if_removed);
+    });
   }
-  if (!*is_there) return fail(removed_error(id));
   RunEntry resumed = run;
   resumed.ledger = next;
-  const Result<> marked = store.overlap(3, [&](size_t index) {
-    if (index == 1) return mark_name_used(store, id);
+  const auto mark = [&](size_t index) {
+    if (index == 1) return mark_name_used(store, id, run.ledger.number == 0);
     if (index == 0)
-      return run.ledger.id == ConfigId{} ? fence_off(folder, id, run.ledger.snapshot) : Result<>();
+      return run.ledger.id == ConfigId{} ? fence_off(store, id, run.ledger.snapshot) : Result<>();
     return next.parked() ? Result<>() : mark_open(store, resumed);
-  });
-  if (!marked) return fail(marked.error());
+  };
   // A link that has left with the folder is decided all the same.
   Result<Epoch> first = fail(removed_error(id));
   const Result<> written = folder.write(key, [&] {
-    first = first_of(store, key, FileKind::kEpoch, next);
+    first = store.overlap(3, mark).and_then([&] { return first_of(store, key, FileKind::kEpoch, next); });
     return first.map([](const Epoch& /*link*/) {});
   });
   if (!written && !(first && is_folder_store(store).value_or(false))) return fail(written.error());

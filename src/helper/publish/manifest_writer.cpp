@@ -120,6 +120,7 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
   const bool may_date = co_await procession.reach(Gate::kDated, step.step);
   if (!may_date) co_return Outcome::kDroppedOut;
   job.times.mark(StageTimes::kQueue);
+  job.manifest->run = step.run.uid;
   job.manifest->published_unix_ms = node_.date_unix_ms();
   procession.pass(Gate::kDated, step.step);
   scope_.spawn(sweep_later(step));  // Even a write that fails may have taken effect.

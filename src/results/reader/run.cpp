@@ -151,8 +151,8 @@ Result<Run::SharedManifest> Run::manifest(StepIndex index) const {
   if (!known) return fail(known.error());
   const int64_t number = *known;
   Result<std::optional<Manifest>> stored = read_manifest(store_->whole_store(), declaration(), index);
-  // In a bucket, the next run of the name has other keys.
-  if (!stored || !*stored || is_folder_store(*store_).value_or(true)) {
+  // One that names this run needs no look at the folder.
+  if (!stored || !*stored || (*stored)->run != id().uid) {
     if (const Result<> there = store_->check(); !there) return fail(there.error());
   }
   if (!stored) {
