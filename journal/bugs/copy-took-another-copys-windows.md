@@ -8,4 +8,6 @@
 
 **Test.** `Visit.TakesNoWindowOfAnotherCopyForItsOwn`.
 
+**Still open.** The copy gets its windows only once it is renamed, since both copies want one folder. The tester's script asks for that too, and so still fails.
+
 **Cost.** One more removal for each window. Windows that an earlier release published are taken on trust.
