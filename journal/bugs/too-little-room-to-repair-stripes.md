@@ -10,9 +10,12 @@ And other helpers' copies could fill the one helper that was able to rebuild a r
 **Fix.** `share_for_repairs` works the reserve out from the pool's domains, the width of its stripes and the failures that it bears. A helper keeps as much free on its disk for all the helpers of its machine.
 While it has records to rebuild, it takes no copy that would need their room.
 
-**Tests.** `FullStaging.HasRoomToRepairStripes` and `StagingSpace.ARepairLeavesRoomOnADiskThatHelpersShare`.
+A tester of this fix found the repair of one of three equal domains 7 to 20 MB short. So copies between domains of several helpers get the same margin of a quarter as stripes.
+
+**Tests.** `RepairRoom.ALostDomainNeedsMoreThanItsMeanShare`, `FullStaging.HasRoomToRepairStripes` and `StagingSpace.ARepairLeavesRoomOnADiskThatHelpersShare`.
 
 **Cost.** While the store is down, sends are busy sooner: from 48% of the staging limit in a pool of four, where it was 58%, and from 19% in a pool of five that bears two failures, where it was 44%.
 Helpers of one machine that have a small disk each keep more free than they need.
 
-**Left.** The copies that are made for a helper which was only paused stay until the store is back, and so use the reserve up.
+**Left.** The rule takes all helpers to have as much room. The same tester gave two helpers four times the `--staging-limit` of the others, filled the pool with the store down, and lost one of the two: 80 MB stayed exposed, and the next loss destroyed blocks. Helpers would have to tell each other their limits.
+And the copies that are made for a helper which was only paused stay until the store is back, and so use the reserve up.

@@ -1,4 +1,6 @@
 // Helpers are lost and drain while the store takes nothing.
+#include <gtest/gtest-spi.h>
+
 #include <numeric>
 
 #include "publish/holder_pool.hpp"
@@ -213,6 +215,19 @@ TEST(FullStaging, HasRoomToRepairStripes) {
       EXPECT_EQ(pool.holders[number].depot.bears(), failures)
           << helpers << " helpers, with room for " << pool.holders[number].depot.holdings().disk_room();
   }
+}
+
+// An open bug: see journal/bugs/too-little-room-to-repair-stripes.md.
+TEST(FullStaging, ExpectedFailureHasRoomToRepairAHelperWithALargerLimit) {
+  HolderPool pool("");
+  for (const char domain : {'a', 'b', 'c', 'd'}) pool.join(domain, (domain < 'c' ? 16 : 4) * kMiB);
+  pool.break_store();
+  for (const size_t first : {0, 2}) {
+    while (!pool.holders[first].depot.full()) pool.save(first, first + 1, 40'000);
+  }
+  pool.destroy(0);
+  pool.wait(3 * HolderPool::kLease);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pool.holders[1].depot.exposure().bytes, 0), "exposure");
 }
 
 TEST_P(Outage, ABadSectorIsRepairedBeforeTheNextLoss) {

@@ -10,13 +10,14 @@ namespace tp {
 namespace {
 
 constexpr double kLeastShare = 1.0 / 8;  // For drains, and for further losses in a large pool.
-// Only a parity's holder can rebuild its records, so that work does not go to whoever has room.
+// For work that cannot go to whoever has room. Only a parity's holder can rebuild its records, and a copy
+// keeps out of its partner's domain.
 constexpr double kUnevenness = 1.25;
 
 // The bytes that repair adds to the other disks, for each byte of a lost one.
-double cost_of_a_lost_byte(size_t domains, uint32_t failures) {
+double cost_of_a_lost_byte(size_t domains, uint32_t failures, bool are_shared) {
   const size_t records = records_of_a_stripe(domains, failures);
-  if (records < kLeastStripeRecords) return 1;
+  if (records < kLeastStripeRecords) return are_shared ? kUnevenness : 1;
   // A lost record of a stripe gets f + 1 copies. For a lost parity, each of the k records gets f more.
   const auto k = static_cast<double>(records);
   const double f = failures;
@@ -35,7 +36,7 @@ double share_for_repairs(std::vector<size_t> domains, uint32_t failures) {
   }
   // However large the lost domains are, each of their blocks is on a helper that is left too.
   const size_t left = helpers - lost;
-  const double growth = cost_of_a_lost_byte(domains.size(), failures) *
+  const double growth = cost_of_a_lost_byte(domains.size(), failures, lost > failures) *
                         static_cast<double>(std::min(lost, failures * left)) / static_cast<double>(left);
   return std::max(kLeastShare, growth / (1 + growth));
 }

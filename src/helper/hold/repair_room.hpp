@@ -1,6 +1,7 @@
 // How much room the repair of the failures that a pool bears can take. No I/O.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <vector>
 

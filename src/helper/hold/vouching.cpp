@@ -87,7 +87,8 @@ class Confirmation {
 
 bool can_give(Presence& presence, const Holdings& holdings, const Stripes& stripes, const StepName& step,
               const RecordKey& key, Instant since) {
-  if (std::ranges::any_of(holdings.find(step, {&key, 1}), &Held::is_on_disk)) return true;
+  const std::vector<HeldRef> records = holdings.find(step, {&key, 1});
+  if (std::ranges::any_of(records, &Held::is_on_disk)) return true;
   const auto answers = [&](Incarnation helper) {
     presence.ask(helper);
     return presence.answer_since(helper, since).has_value();
@@ -105,7 +106,7 @@ bool can_give(Presence& presence, const Holdings& holdings, const Stripes& strip
                               (stripe->is_unsound ? 0 : 1) + std::ranges::count_if(stripe->fellows, answers))
       return true;
   }
-  return !is_needed && !stripes.was_abandoned(step, key);
+  return !is_needed && records.empty() && !stripes.was_abandoned(step, key);
 }
 
 }  // namespace
