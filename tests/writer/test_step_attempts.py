@@ -225,6 +225,16 @@ def test_a_silent_pool_answers_end_in_time_and_times_a_put_out(make_pool):
     assert_array_equal(published(pool, "silent", 5)["u"][...], ONES)
 
 
+def test_a_step_that_end_left_busy_fails_the_close(make_pool):
+    pool = make_pool(3)
+    connection = tidepool.connect(pool.file)
+    step = connection.open("busy", writer=0, writers=1).step(5)
+    with paused(pool):
+        assert step.end() is tidepool.Outcome.BUSY
+    with pytest.raises(tidepool.Error, match="step 5 of writer 0 .* is not saved"):
+        connection.close()
+
+
 @pytest.mark.parametrize("writers, ending, cause", [
     (1, "", "step 7 of writer 0 of careless/.* was begun but never ended"),
     (3, "step.submit()", "step 7 of careless/.* has not been ended by 2 of its 3 writers: writers 1, 2")])

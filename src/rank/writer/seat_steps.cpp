@@ -184,10 +184,15 @@ void SeatSteps::abandon(uint64_t serial, std::string_view why) {
 }
 
 Result<> SeatSteps::take_unended() {
-  if (!in_hand_ || in_hand_->state != AttemptState::kOpen) return {};
+  if (!in_hand_) return {};
   const std::string step = describe(in_hand_->number);
+  const char* const fate =
+      in_hand_->state == AttemptState::kOpen ? "was begun but never ended, so it is not saved"
+      : in_hand_->doubts > 0
+          ? "may not be saved: `end` left it in doubt, and it was neither ended again nor submitted"
+          : "is not saved: `end` did not save it, and it was neither ended again nor submitted";
   abandon(in_hand_->serial, "its connection was closed");
-  return fail(Code::kInvalid, "{} was begun but never ended, so it is not saved", step);
+  return fail(Code::kInvalid, "{} {}", step, fate);
 }
 
 Result<StepIndex> SeatSteps::index_of_last(int64_t number) const {

@@ -84,7 +84,7 @@ class SeatSteps {
   void ended(const AttemptRef& attempt, const Result<SendReport>& answer);
   // Does nothing unless the attempt is in hand. One that may be saved cannot be taken back, so it is queued.
   void abandon(uint64_t serial, std::string_view why);
-  // For a connection that closes: an error if a step is open, which is abandoned.
+  // For a connection that closes: an error if a step is in hand, which is abandoned.
   Result<> take_unended();
 
   // The index of this step, if the run can end with it.
