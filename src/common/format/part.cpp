@@ -45,6 +45,9 @@ Result<> check_section(const PartTable& table, const Section& section) {
     if (box.cells() == 0 || !is_block_sized(box, form.dtype))
       return fail(Code::kInvalid, "its box ({}) is empty or too large", box_text(form, box));
   }
+  const auto fits = [&](const Box& box, Rim rim) { return is_rim_of(form, box, rim); };
+  if (!section.rims.empty() && !std::ranges::equal(table.layouts[section.layout], section.rims, fits))
+    return fail(Code::kInvalid, "its rims do not fit its boxes");
   return check_kind(section, form);
 }
 
@@ -70,13 +73,16 @@ Result<> place_sections(PartTable& table, const RecordHeader& header) {
   for (Section& section : table.sections) {
     section.first_chunk = static_cast<uint32_t>(next);
     section.offset = offset;
+    uint64_t cells = 0;
     for (const Chunk& chunk : cut.of(section)) {
       if (next == stored.size() || stored[next].size > max_encoded_size(chunk.size))
         return fail(Code::kInvalid, "its chunks do not fit its boxes");
       offset += stored[next++].size;
+      cells += chunk.box.cells();
+      if (cells > section.cells) continue;
+      section.chunk_count = static_cast<uint32_t>(next) - section.first_chunk;
+      section.size = offset - section.offset;
     }
-    section.chunk_count = static_cast<uint32_t>(next) - section.first_chunk;
-    section.size = offset - section.offset;
   }
   if (next < stored.size()) return fail(Code::kInvalid, "it has chunks of no box");
   return {};
@@ -119,10 +125,15 @@ Result<> PartTable::read_stats(const Section& section, Stats& stats) const {
 
 std::span<const Chunk> ChunksOfSections::of(const Section& section) {
   const std::pair key(section.layout, table_.forms[section.form].dtype);
-  if (std::exchange(last_, key) == key) return chunks_;
+  if (std::exchange(last_, key) == key && last_rims_ == section.rims) return chunks_;
+  last_rims_ = section.rims;
   chunks_.clear();
-  for (const Box& box : table_.layouts[key.first])
-    std::ranges::copy(chunks_of(box, key.second), std::back_inserter(chunks_));
+  const std::vector<CutBox>& boxes = table_.layouts[key.first];
+  for (const Box& box : boxes) std::ranges::copy(chunks_of(box, key.second), std::back_inserter(chunks_));
+  for (size_t i = 0; i < section.rims.size(); ++i) {
+    std::ranges::copy_if(chunks_with_rim(boxes[i], section.rims[i], key.second), std::back_inserter(chunks_),
+                         [&](const Chunk& chunk) { return is_in_rim(chunk, boxes[i]); });
+  }
   return chunks_;
 }
 

@@ -43,13 +43,19 @@ struct Section {
   double error = 0;     // The CodecSettings::error that it was encoded with.
   // The bytes of a scalar or text. Otherwise the statistics of all its boxes: see PartTable::read_stats().
   std::string_view value;
-  MSGPACK_DEFINE(name, units, kind, level, form, layout, error, value)
+  std::vector<Rim> rims;  // None, or one for each box. Their chunks follow those of the last box.
+
+  static auto members(auto& s) {
+    return std::tie(s.name, s.units, s.kind, s.level, s.form, s.layout, s.error, s.value, s.rims);
+  }
+  void msgpack_pack(auto& packer) const { pack_members(packer, members(*this), rims.empty() ? 1 : 0); }
+  void msgpack_unpack(const msgpack::object& object) { unpack_members(object, members(*this)); }
 
   // These follow from the rest.
   uint64_t cells = 0;
   uint32_t first_chunk = 0;  // Position in RecordHeader::chunks.
-  uint32_t chunk_count = 0;
-  uint64_t offset = 0;  // Of those chunks, in the record's body.
+  uint32_t chunk_count = 0;  // Without those of rims.
+  uint64_t offset = 0;       // Of those chunks, in the record's body.
   uint64_t size = 0;
 };
 
@@ -79,6 +85,7 @@ class ChunksOfSections {
  private:
   const PartTable& table_;
   std::optional<std::pair<uint32_t, Dtype>> last_;
+  std::vector<Rim> last_rims_;
   std::vector<Chunk> chunks_;
 };
 

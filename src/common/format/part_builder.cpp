@@ -34,6 +34,12 @@ Result<> check_agreement(ArrayGroup group) {
   return {};
 }
 
+struct RawChunk {
+  Extent extent;
+  Buffer values;
+  bool counts;  // Unless it is of a rim.
+};
+
 class PartMaker {
  public:
   // All of the table that does not depend on the codec.
@@ -107,22 +113,27 @@ class PartMaker {
     const MarkTwins twins(field);
     std::optional<ValueRange> range;
     raw_.clear();
+    const bool has_rims = !field.holes && field.nodal != decltype(field.nodal){};
     for (const PartArray* array : group) {
-      invariant(array->values.size() == array->box.cells() * size_of(field.dtype), "an array fills its box");
-      for (const Chunk& chunk : chunks_of(array->box, field.dtype)) {
+      invariant(array->values.size() == with_rim(array->box, array->rim).cells() * size_of(field.dtype),
+                "an array fills its box");
+      if (has_rims && array->box.cells() > 0) section.rims.push_back(array->rim);
+      for (const Chunk& chunk : chunks_with_rim(array->box, array->rim, field.dtype)) {
         const ByteSpan given = array->values.subspan(chunk.offset, chunk.size);
-        raw_.emplace_back(chunk.box.folded(), twins.replaced_in(given).value_or(Buffer::borrow(given)));
-        if (!needs_range(field)) continue;
-        if (const auto own = value_range(field.dtype, raw_.back().second.span(), field.fill_value))
+        raw_.push_back({chunk.box.folded(), twins.replaced_in(given).value_or(Buffer::borrow(given)),
+                        !is_in_rim(chunk, array->box)});
+        if (!counts_in_range(field, chunk, array->box)) continue;
+        if (const auto own = value_range(field.dtype, raw_.back().values.span(), field.fill_value))
           range = range ? ValueRange{std::min(range->min, own->min), std::max(range->max, own->max)} : *own;
       }
     }
+    if (has_rims) std::ranges::stable_partition(raw_, &RawChunk::counts);
     const CodecSettings settings = codec_settings(field, range ? scale_of(field, *range) : 0);
     Stats stats;
-    for (const auto& [extent, values] : raw_) {
-      digests_.push_back(digest_of(values.span()));
+    for (const auto& [extent, values, counts] : raw_) {
+      if (counts) digests_.push_back(digest_of(values.span()));
       EncodedChunk encoded = encode_chunk(settings, extent, values.span());
-      stats.merge(encoded.stats);
+      if (counts) stats.merge(encoded.stats);
       record_.header.chunks.push_back(
           {static_cast<uint32_t>(encoded.bytes.size()), checksum(encoded.bytes.span())});
       record_.body.push_back(std::move(encoded.bytes));
@@ -143,7 +154,7 @@ class PartMaker {
   // Only so that their memory serves every section.
   FieldSpec form_;
   std::vector<CutBox> boxes_;
-  std::vector<std::pair<Extent, Buffer>> raw_;
+  std::vector<RawChunk> raw_;
 };
 
 }  // namespace

@@ -17,6 +17,7 @@ struct PartArray {
   // In C order, of the field's stored type. Nobody may change them during build_part().
   ByteSpan values;
   Inset inset{};
+  Rim rim = 0;  // Its layers follow the box in `values`.
 };
 
 struct PartContents {

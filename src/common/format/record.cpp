@@ -52,11 +52,12 @@ uint64_t memory_of(const RecordHeader& header) {
          memory_of(header.stats) + header.chunks.size() * sizeof(StoredChunk);
 }
 
-bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks) {
+bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks, Rim rim) {
   const auto fits = [](const StoredChunk& stored, const Chunk& raw) {
     return stored.size <= max_encoded_size(raw.size);
   };
-  return is_block_sized(box, dtype) && std::ranges::equal(chunks, chunks_of(box, dtype), fits);
+  return is_block_sized(box, dtype) && rim == rim_between(box, with_rim(box, rim), dtype) &&
+         std::ranges::equal(chunks, chunks_with_rim(box, rim, dtype), fits);
 }
 
 uint64_t cells_counted(const Stats& stats) {
@@ -77,7 +78,7 @@ Result<> check_header(const RecordHeader& header) {
   // A record does not say its type: the declaration does. One type of each width stands for all.
   const auto fits = [&](Dtype scalar) {
     const size_t components = std::min(header.stats.components(), kMaxComponents);
-    return chunks_fit(header.box, with_components(scalar, components), header.chunks);
+    return chunks_fit(header.box, with_components(scalar, components), header.chunks, header.rim);
   };
   if (std::ranges::none_of(std::array{Dtype::kFloat32, Dtype::kFloat64, Dtype::kInt16, Dtype::kInt8}, fits)) {
     return fail(Code::kCorrupt, "a record's chunks do not fit its box");
@@ -95,8 +96,8 @@ Result<> check_declared(const Declaration& declaration, const RecordHeader& head
     return fail(Code::kInvalid, "a run takes parts if it declares writers, and blocks if it declares fields");
   if (header.part) return {};
   const FieldSpec& field = declaration.field_at(header.slot);
-  if (chunks_fit(header.box, field.dtype, header.chunks) &&
-      stats_fit(header.stats, field.dtype, header.box.cells()))
+  if (chunks_fit(header.box, field.dtype, header.chunks, header.rim) &&
+      is_rim_of(field, header.box, header.rim) && stats_fit(header.stats, field.dtype, header.box.cells()))
     return {};
   return fail(Code::kInvalid, "a record of field '{}' does not hold {} values", field.name,
               type_text(field.dtype));

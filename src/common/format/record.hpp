@@ -1,6 +1,7 @@
 // A record is one encoded block or part: what helpers sync, copy to each other and gather into packs.
 #pragma once
 
+#include "common/format/rim.hpp"
 #include "common/format/seats.hpp"
 
 namespace tp {
@@ -26,9 +27,15 @@ struct RecordHeader {
   StepLabel label;
   double error = 0;  // The CodecSettings::error that it was encoded with.
   Stats stats;
-  std::vector<StoredChunk> chunks;  // One for each of chunks_of(box).
+  std::vector<StoredChunk> chunks;  // One for each of chunks_with_rim().
   std::optional<PartHead> part;     // Makes it a part, whose chunks common/format/part.hpp describes.
-  MSGPACK_DEFINE(step, slot, digest, box, label, error, stats, chunks, part)
+  Rim rim = 0;
+
+  static auto members(auto& h) {
+    return std::tie(h.step, h.slot, h.digest, h.box, h.label, h.error, h.stats, h.chunks, h.part, h.rim);
+  }
+  void msgpack_pack(auto& packer) const { pack_members(packer, members(*this), rim == 0 ? 1 : 0); }
+  void msgpack_unpack(const msgpack::object& object) { unpack_members(object, members(*this)); }
 
   // Of a file that holds such a header.
   [[nodiscard]] uint16_t format_version() const { return part ? 2 : 1; }
@@ -50,7 +57,7 @@ uint64_t memory_of(const Stats& stats);
 uint64_t memory_of(const RecordHeader& header);
 
 // True if an untrusted box can be a block, and `chunks` can be its encoded chunks.
-bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks);
+bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks, Rim rim = 0);
 uint64_t cells_counted(const Stats& stats);  // Valid or not.
 // True if untrusted statistics can be those of so many cells of this type.
 bool stats_fit(const Stats& stats, Dtype dtype, uint64_t cells);

@@ -20,6 +20,7 @@ class RecordBuilder {
   void settle(const RawBlock& block) {
     record_.header.digest = block.digest;
     record_.header.label = block.label;
+    with_rim_ = block.with_rim;
   }
   // Requires all chunks. kUnavailable if they do not match the digest.
   Result<Record> finish();
@@ -28,6 +29,8 @@ class RecordBuilder {
   CodecSettings settings_;
   std::vector<Chunk> chunks_;
   std::vector<Digest> digests_;
+  size_t own_chunks_ = 0;
+  Digest with_rim_;
   Record record_;
 };
 

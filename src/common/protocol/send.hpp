@@ -68,7 +68,9 @@ struct RawBlock {
   Box box;
   StepLabel label;
   double value_range = 0;
-  MSGPACK_DEFINE(slot, digest, box, label, value_range)
+  Rim rim = 0;
+  Digest with_rim;  // If it has one: what its digest would be with the rim's chunks.
+  MSGPACK_DEFINE(slot, digest, box, label, value_range, rim, with_rim)
 };
 
 // A helper's word that a block's record decodes, and is synced on its disk.

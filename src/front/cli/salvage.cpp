@@ -42,11 +42,13 @@ Result<> salvage_run(const Options& options) {
   if (!report) return fail(report.error());
 
   size_t lost = 0;
+  size_t cut_short = 0;
   size_t unconfirmed = 0;
   for (const SalvagedStep& step : report->steps) {
     print_step(*run, step);
     unconfirmed += step.unconfirmed;
     lost += step.lost.size();
+    cut_short += step.cut_short;
   }
   if (report->steps.empty() && report->currency != Currency::kSuperseded)
     fmt::print("No unpublished step of {} has a saved block\n", to_string(run->id()));
@@ -85,6 +87,12 @@ Result<> salvage_run(const Options& options) {
         "{} saved blocks could not be read from the store. Helpers may still hold them: start the pool, let "
         "it flush, and salvage again",
         lost);
+  }
+  if (cut_short > 0) {
+    return fail(Code::kInvalid,
+                "all that the store has is written, but {} of the nodal boxes came to the pool without the "
+                "last layers, which neighbours repeat. index.json marks them with `{}`",
+                cut_short, kLacksLastLayers);
   }
   return {};
 }

@@ -10,6 +10,15 @@
 namespace tp {
 namespace {
 
+void leave_out_rims(const Declaration& declaration, Manifest& manifest) {
+  for (FieldResult& result : manifest.fields) {
+    const FieldSpec& field = declaration.fields[result.field];
+    for (StoredBlock& block : result.blocks) {
+      if (has_lost_layers(field, block.box)) block.chunks.resize(chunks_of(block.box, field.dtype).size());
+    }
+  }
+}
+
 bool has_every_part(const Declaration& declaration, std::span<const PackedRecord> parts) {
   size_t named = declaration.writers;
   for (const PackedRecord& part : parts) named += part.entry.header.part->earlier.size();
@@ -175,6 +184,7 @@ Result<> list_for_analyses(StepDraft& draft) {
 StepDraft draft_blocks(const Declaration& declaration, StepIndex step,
                        std::span<const PackedRecord> records) {
   StepDraft draft{build_manifest(declaration, step, records), describe_label_clash(declaration, records)};
+  leave_out_rims(declaration, draft.manifest);
   draft.fault = check_tiling(declaration, draft.manifest);
   return draft;
 }

@@ -21,7 +21,7 @@ Result<> check_chunks(const Declaration& run, const Record& record) {
   const Buffer body = join(record.body);
   auto stored = header.chunks.begin();
   size_t offset = 0;
-  for (const Chunk& chunk : chunks_of(header.box, dtype)) {
+  for (const Chunk& chunk : chunks_with_rim(header.box, header.rim, dtype)) {
     if (const Result<> sound =
             check_chunk(dtype, chunk.box.folded(), body.span().subspan(offset, stored->size));
         !sound) {
@@ -49,7 +49,9 @@ Result<Arrival> Arrival::begin(std::shared_ptr<const Declaration> run, OfferPiec
     if (const Result<> fits = run->check_block(offer.step.step, block.slot, block.box); !fits)
       return fail(fits.error());
     if (!(block.value_range >= 0)) return fail(Code::kInvalid, "a block's range is negative or NaN");
-    size += run->raw_bytes(block.slot, block.box);
+    if (!is_rim_of(run->field_at(block.slot), block.box, block.rim))
+      return fail(Code::kInvalid, "a block's rim does not fit its box");
+    size += run->raw_bytes(block.slot, with_rim(block.box, block.rim));
   }
   if (size > kMaxPieceBytes) return fail(Code::kInvalid, "a piece has at most {} bytes", kMaxPieceBytes);
   return Arrival(std::move(run), std::move(offer), size);

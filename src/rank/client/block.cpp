@@ -14,9 +14,11 @@ ChunkSource without_twins(const FieldSpec& spec, ChunkSource values) {
   };
 }
 
-double scale_of_chunks(const FieldSpec& spec, std::span<const Chunk> chunks, const ChunkSource& values) {
+double scale_of_chunks(const FieldSpec& spec, const Box& box, std::span<const Chunk> chunks,
+                       const ChunkSource& values) {
   std::optional<ValueRange> range;
   for (const Chunk& chunk : chunks) {
+    if (!counts_in_range(spec, chunk, box)) continue;
     if (const std::optional<ValueRange> part = value_range(spec.dtype, values(chunk).span(), spec.fill_value))
       range = range ? ValueRange{std::min(range->min, part->min), std::max(range->max, part->max)} : *part;
   }
@@ -27,7 +29,7 @@ double scale_of_chunks(const FieldSpec& spec, std::span<const Chunk> chunks, con
 
 Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step, uint32_t field,
                                     int64_t block, const Box& box, const StepLabel& label, ChunkSource values,
-                                    Instant compress_until) {
+                                    Instant compress_until, Rim rim) {
   const Result<StepIndex> index = declaration.index_of(step);
   if (!index) return fail(index.error());
   const Result<Slot> slot = declaration.slot_of(*index, field, block);
@@ -35,14 +37,15 @@ Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step
   if (const Result<> fits = declaration.check_block(*index, *slot, box); !fits) return fail(fits.error());
 
   const FieldSpec& spec = declaration.fields[field];
-  const std::vector<Chunk> chunks = chunks_of(box, spec.dtype);
+  const std::vector<Chunk> chunks = chunks_with_rim(box, rim, spec.dtype);
   OutgoingBlock outgoing{.step = *index,
                          .slot = *slot,
                          .box = box,
                          .label = label,
                          .values = without_twins(spec, std::move(values)),
-                         .shrink = std::bind_front(shrink_record, spec.dtype)};
-  if (needs_range(spec)) outgoing.value_range = scale_of_chunks(spec, chunks, outgoing.values);
+                         .shrink = std::bind_front(shrink_record, spec.dtype),
+                         .rim = rim};
+  if (needs_range(spec)) outgoing.value_range = scale_of_chunks(spec, box, chunks, outgoing.values);
   std::vector<Digest> digests;
   if (Instant::clock::now() < compress_until) {
     RecordBuilder& builder = outgoing.begun.emplace(declaration, *index, outgoing.raw());
@@ -51,6 +54,10 @@ Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step
   }
   for (const Chunk& chunk : std::span(chunks).subspan(digests.size()))
     digests.push_back(digest_of(outgoing.values(chunk).span()));
+  if (rim != 0) {
+    outgoing.with_rim = block_digest(box, digests);
+    digests.resize(chunks_of(box, spec.dtype).size());
+  }
   outgoing.digest = block_digest(box, digests);
   return outgoing;
 }

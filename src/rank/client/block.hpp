@@ -36,16 +36,18 @@ struct OutgoingBlock {
   std::optional<ShrunkAhead> shrunk;
   std::optional<RecordBuilder> begun;  // With the chunks that were compressed as they were digested.
   bool is_presumed_new = false;        // Of an ending: its index was counted, and not looked up.
+  Rim rim = 0;
+  Digest with_rim;
 
   [[nodiscard]] BlockKey key() const { return {step, slot}; }
-  [[nodiscard]] RawBlock raw() const { return {slot, digest, box, label, value_range}; }
+  [[nodiscard]] RawBlock raw() const { return {slot, digest, box, label, value_range, rim, with_rim}; }
 };
 
 // Checks a block against the declaration (kInvalid names the cause) and reads it once for its digest.
 // Until `compress_until` it compresses in the same pass. Runs on any thread.
 Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step, uint32_t field,
                                     int64_t block, const Box& box, const StepLabel& label, ChunkSource values,
-                                    Instant compress_until = Instant::min());
+                                    Instant compress_until = Instant::min(), Rim rim = 0);
 
 // Gives that chunk's digest.
 Digest add_next_chunk(RecordBuilder& builder, const ChunkSource& values);

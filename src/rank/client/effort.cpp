@@ -45,7 +45,7 @@ Result<> Effort::encode_some(const OutgoingBlock& block) {
 
 Buffers Effort::raw_values(const OutgoingBlock& block) const {
   Buffers values;
-  for (const Chunk& chunk : chunks_of(block.box, run_.field_at(block.slot).dtype))
+  for (const Chunk& chunk : chunks_with_rim(block.box, block.rim, run_.field_at(block.slot).dtype))
     values.push_back(block.values(chunk));
   return values;
 }
@@ -53,7 +53,8 @@ Buffers Effort::raw_values(const OutgoingBlock& block) const {
 void Effort::submit(const OutgoingBlock& block, bool is_raw) {
   is_raw_ = is_raw;
   is_fetched_ = false;
-  const uint64_t bytes = is_raw ? run_.raw_bytes(block.slot, block.box) : total_size(record_);
+  const uint64_t bytes =
+      is_raw ? run_.raw_bytes(block.slot, with_rim(block.box, block.rim)) : total_size(record_);
   const Submit request{ticket_, {run_.id, block.step},      block.raw(), is_raw,
                        bytes,   as_ms(loop_.now() - since_)};
   Buffers payload;

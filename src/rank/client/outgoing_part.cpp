@@ -19,16 +19,15 @@ Buffers shrink_part(Buffers encoded, size_t piece) {
   Buffer& bytes = part->body.at(piece);
   Buffers shrunk(piece == 0 ? 1 : 0, table_bytes);
   size_t next = table_bytes.size();
+  ChunksOfSections cut(*table);
   for (const Section& section : table->sections) {
     const Dtype dtype = table->forms[section.form].dtype;
-    for (const Box& box : table->layouts[section.layout]) {
-      for (const Chunk& chunk : chunks_of(box, dtype)) {
-        const size_t at = std::exchange(next, next + (++stored)->size);
-        if (at < begin || at >= begin + bytes.size()) continue;
-        const Buffer& fewer = shrunk.emplace_back(
-            shrink_chunk(dtype, chunk.box.folded(), bytes.slice(at - begin, stored->size)));
-        *stored = {static_cast<uint32_t>(fewer.size()), checksum(fewer.span())};
-      }
+    for (const Chunk& chunk : cut.of(section)) {
+      const size_t at = std::exchange(next, next + (++stored)->size);
+      if (at < begin || at >= begin + bytes.size()) continue;
+      const Buffer& fewer =
+          shrunk.emplace_back(shrink_chunk(dtype, chunk.box.folded(), bytes.slice(at - begin, stored->size)));
+      *stored = {static_cast<uint32_t>(fewer.size()), checksum(fewer.span())};
     }
   }
   bytes = join(shrunk);

@@ -25,4 +25,12 @@ Result<ArrayView> copy_as_stored(const FieldSpec& field, const ArrayView& source
   return c_order_view(target, field.dtype, all);
 }
 
+std::vector<ArrayView> box_and_layers(const ArrayView& source, Rim rim) {
+  Box box{.stack = {.extent = source.stack}};
+  std::ranges::transform(source.extent, with_rim({}, rim).extent, box.extent.begin(), std::minus());
+  std::vector<ArrayView> parts;
+  for (const Box& part : box_and_layers(box, rim)) parts.push_back(source.part(part));
+  return parts;
+}
+
 }  // namespace tp

@@ -14,23 +14,33 @@ uint64_t counted_bytes(const StepPiece& piece) {
   return has_boxes(piece.kind) ? piece.box.cells() * counted_size(piece.field->dtype) : piece.stored_bytes();
 }
 
+StepPiece piece_of(const StepPiece& array, const Box& cut) {
+  const FieldSpec& field = *array.field;
+  StepPiece piece = array;
+  piece.box = cut;
+  Box given = cut;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    if (cut.end(axis) == array.box.end(axis)) {
+      given.extent[axis] += array.values.extent[axis] - array.box.extent[axis];
+    } else if (field.nodal[axis] && shares_faces(field)) {
+      ++piece.box.extent[axis];
+    }
+  }
+  piece.rim = rim_between(cut, given, field.dtype);
+  Point offset{};
+  std::ranges::transform(cut.first(), array.box.first(), offset.begin(), std::minus());
+  if (shares_faces(field)) std::ranges::copy(offset, piece.inset.begin());  // A call has at most 2^32 cells.
+  piece.values = array.values.part(Box::of(offset, with_rim(piece.box, piece.rim).lengths()));
+  return piece;
+}
+
 }  // namespace
 
 void cut_into_pieces(const StepPiece& array, std::vector<StepPiece>& pieces) {
-  if (counted_bytes(array) <= kFullPartBytes) return pieces.push_back(array);
-  const FieldSpec& field = *array.field;
-  for (const Chunk& chunk : chunks_of(array.box, field.dtype, kPartBytes)) {
-    StepPiece& piece = pieces.emplace_back(array);
-    piece.box = chunk.box;
-    for (size_t axis = 0; axis < 3 && shares_faces(field); ++axis) {
-      if (field.nodal[axis] && piece.box.end(axis) < array.box.end(axis)) ++piece.box.extent[axis];
-    }
-    Point offset{};
-    std::ranges::transform(piece.box.first(), array.box.first(), offset.begin(), std::minus());
-    if (shares_faces(field))
-      std::ranges::copy(offset, piece.inset.begin());  // A call has at most 2^32 cells.
-    piece.values = array.values.part(Box::of(offset, piece.box.lengths()));
-  }
+  if (!has_boxes(array.kind)) return pieces.push_back(array);
+  if (counted_bytes(array) <= kFullPartBytes) return pieces.push_back(piece_of(array, array.box));
+  for (const Chunk& chunk : chunks_of(array.box, array.field->dtype, kPartBytes))
+    pieces.push_back(piece_of(array, chunk.box));
 }
 
 bool Cutter::is_full_for(const StepPiece& piece) const {
@@ -73,7 +83,8 @@ void Cutter::add(const StepPiece& piece, Slab own) {
   } else {
     spare_ = spare_.subspan((bytes + kPieceAlignment - 1) / kPieceAlignment * kPieceAlignment);
   }
-  part_.arrays.push_back({piece.field, piece.kind, piece.level, piece.box, {copy, bytes}, piece.inset});
+  part_.arrays.push_back(
+      {piece.field, piece.kind, piece.level, piece.box, {copy, bytes}, piece.inset, piece.rim});
   part_.held_bytes += sizeof(PartArray);
   counted_bytes_ += counted_bytes(piece);
   ++arrays_in_step_;

@@ -68,9 +68,7 @@ Result<PlacedArray> place_numbered(const FieldSpec& field, const UserArray& arra
     values.stack_strides = one.stack_strides;
     values.strides = one.strides;
   }
-  const Box stored = stored_box(field, box);
-  values.extent = stored.extent;
-  return PlacedArray{stored, values};
+  return PlacedArray{stored_box(field, box), values};
 }
 
 }  // namespace
@@ -101,12 +99,17 @@ Result<Placement> place(const Declaration& declaration, const UserBlock& block) 
   const Result<PlacedArray> placed = place_numbered(declaration.fields[*field], block.array, block.block);
   if (!placed) return fail(placed.error());
   return declaration.check_block(*index, *slot, placed->box).map([&] {
+    ArrayView values = placed->values;
+    const Rim rim =
+        rim_between(placed->box, {placed->box.start, values.extent}, declaration.fields[*field].dtype);
+    values.extent = with_rim(placed->box, rim).extent;
     return Placement{.step = block.step,
                      .position = {*field, static_cast<uint32_t>(block.block)},
                      .key = {*index, *slot},
                      .box = placed->box,
                      .label = block.label,
-                     .values = placed->values};
+                     .values = values,
+                     .rim = rim};
   });
 }
 

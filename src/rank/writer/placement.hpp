@@ -27,7 +27,7 @@ struct UserBlock {
 
 struct PlacedArray {
   Box box;           // What is stored of it, which lies in the field's domain.
-  ArrayView values;  // Of those cells, in the given type: see copy_as_stored().
+  ArrayView values;  // Of all given cells, in the given type: see copy_as_stored().
 };
 
 struct Placement {
@@ -36,7 +36,8 @@ struct Placement {
   BlockKey key{};
   Box box;
   StepLabel label;
-  ArrayView values;
+  ArrayView values;  // Of the box with its rim.
+  Rim rim = 0;
 };
 
 // kInvalid names the cause. They do not read the values.

@@ -34,6 +34,7 @@ struct StepPiece {
   Box box;
   ArrayView values;
   Inset inset{};
+  Rim rim = 0;  // Set as it is cut. Before, `values` has all the given layers, and then those of the rim.
 
   [[nodiscard]] size_t stored_bytes() const { return values.cells() * size_of(field->dtype); }
 };

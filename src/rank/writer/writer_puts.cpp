@@ -57,7 +57,7 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout, Duratio
   auto placement = place(run.declaration, block);
   if (!placement) return fail(placement.error());
   const FieldSpec& field = run.declaration.fields[placement->position.field];
-  const size_t bytes = SlabCache::capacity_for(placement->box.cells() * size_of(field.dtype));
+  const size_t bytes = SlabCache::capacity_for(placement->values.cells() * size_of(field.dtype));
   // A block that passes a full buffer is sent from the caller's memory, if there is time for an attempt.
   for (const Instant began = now();;) {
     const auto has_time = [&](Duration needed) { return left - (now() - began) >= needed; };
@@ -184,13 +184,17 @@ Result<OutgoingBlock> Writer::prepare(const Run& run, const Placement& placement
   ArrayView values = placement.values;
   const FieldSpec& field = run.declaration.fields[placement.position.field];
   if (!slab && is_converted(field)) {
-    slab = slabs_.take(placement.box.cells() * size_of(field.dtype));
+    slab = slabs_.take(values.cells() * size_of(field.dtype));
     const Result<ArrayView> stored = copy_as_stored(field, values, slab.get());
     if (!stored) return fail(stored.error());
     values = *stored;
-  } else if (!values.in_c_order()) {
+  }
+  if (!values.in_c_order() || placement.rim != 0) {
     Slab ordered = slabs_.take(values.size_bytes());
-    values = copy_in_c_order(values, ordered.get());
+    std::byte* next = ordered.get();
+    for (const ArrayView& part : box_and_layers(values, placement.rim))
+      next += copy_in_c_order(part, next).size_bytes();
+    values.data = ordered.get();
     slab = std::move(ordered);
   }
   // A record that had to wait would take memory beyond the buffer's.
@@ -198,7 +202,7 @@ Result<OutgoingBlock> Writer::prepare(const Run& run, const Placement& placement
   return prepare_block(run.declaration, placement.step, placement.position.field, placement.position.block,
                        placement.box, placement.label,
                        chunks_from(Buffer(std::move(slab), {values.data, values.size_bytes()})),
-                       compresses ? now() + kOnePassTime : Instant::min());
+                       compresses ? now() + kOnePassTime : Instant::min(), placement.rim);
 }
 
 void Writer::prepare_copy(Lock lock) {

@@ -40,6 +40,16 @@ Result<std::vector<StepPiece>> pieces_of(StepAttempt& attempt, KnownFields& fiel
   return pieces;
 }
 
+Result<> copy_piece(const StepPiece& piece, std::byte* target) {
+  if (piece.rim == 0) return copy_as_stored(*piece.field, piece.values, target).map([](auto) {});
+  for (const ArrayView& part : box_and_layers(piece.values, piece.rim)) {
+    const Result<ArrayView> copy = copy_as_stored(*piece.field, part, target);
+    if (!copy) return fail(copy.error());
+    target += copy->size_bytes();
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<SeatPlace> Writer::find_step(Run& run, uint32_t seat, std::optional<int64_t> number) {
@@ -112,7 +122,7 @@ Result<> Writer::take_piece(Seated seat, const AttemptRef& attempt, const StepPi
     const Result<bool> reserved = reserve(*seat.run, attempt->index, with_its_part, deadline - now(), true);
     if (!reserved) return fail(reserved.error());
     Result<> copied = copy_to_slab(bytes, slab, lock, [&](std::byte* target) {
-      return is_small ? Result<>() : copy_as_stored(*piece.field, piece.values, target).map([](auto) {});
+      return is_small ? Result<>() : copy_piece(piece, target);
     });
     progress_.notify_all();  // Its room is no longer counted as a copy in progress.
     if (copied) copied = make_way(seat, attempt, piece);
@@ -120,8 +130,7 @@ Result<> Writer::take_piece(Seated seat, const AttemptRef& attempt, const StepPi
     if (is_small) cutter.share(std::exchange(slab, nullptr));
   }
   if (is_small && piece.stored_bytes() > 0) {
-    const Result<ArrayView> copy = copy_as_stored(*piece.field, piece.values, cutter.spare().data());
-    if (!copy) return fail(copy.error());
+    if (Result<> copied = copy_piece(piece, cutter.spare().data()); !copied) return copied;
   }
   cutter.add(piece, std::move(slab));
   return {};

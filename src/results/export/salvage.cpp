@@ -30,7 +30,7 @@ Result<> write_blocks(const Run& run, const UnpublishedStep& step, const fs::pat
     const FieldBlock place = run.declaration().block_at(block.slot);
     const FieldSpec& field = run.declaration().fields[place.field];
     Json line = name_block(run.declaration(), block.slot);
-    const Result<Buffer> values = read_salvaged(run, step.index, block);
+    const Result<SalvagedBlock> values = read_salvaged(run, step.index, block);
     if (!values && values.error().code != Code::kCorrupt) return fail(values.error());
     if (!values) {
       line["cause"] = values.error().message;
@@ -39,18 +39,20 @@ Result<> write_blocks(const Run& run, const UnpublishedStep& step, const fs::pat
           fmt::format("block {} of '{}': {}", place.block, field.name, values.error().message));
       continue;
     }
-    const RecordHeader& header = block.copies.front().record.entry.header;
-    const Box& box = header.box;
+    const RecordHeader& header = *values->header;
+    const Box box = with_rim(header.box, header.rim);
     // An empty box may be empty along an axis that the field does not have.
     const std::vector<uint64_t> shape = own_axes(field, box.cells() == 0 ? Point{} : box.lengths());
     const std::string file =
         fmt::format("step-{}/{}/block-{}.npy", step.number, file_name_for(field.name), place.block);
-    Result<> done = write_new_file(folder / file, {bytes_of(npy_header(field.dtype, shape)), values->span()});
+    Result<> done =
+        write_new_file(folder / file, {bytes_of(npy_header(field.dtype, shape)), values->values.span()});
     if (!done) return done;
     line.update({{"start", own_axes(field, box.first())},
                  {"shape", shape},
                  {"max_error", value_error(field, header.error)},
                  {"file", file}});
+    if (header.rim == 0 && has_lost_layers(field, box)) line[kLacksLastLayers] = true;
     entry["blocks"].push_back(line);
     ++summary.written;
   }
@@ -69,6 +71,8 @@ Json index_entry(const Declaration& declaration, const UnpublishedStep& step, Wr
   SalvagedStep& summary = written.summary;
   summary.number = step.number;
   summary.missing = step.missing.size();
+  summary.cut_short = std::ranges::count_if(written.entry["blocks"],
+                                            [](const Json& line) { return line.contains(kLacksLastLayers); });
   summary.unconfirmed = step.unconfirmed.size();
   if (declaration.writers > 0) summary.unended_by = step.missing;
   Json entry{{"step", step.number}};

@@ -7,6 +7,9 @@
 
 namespace tp {
 
+// Marks a nodal box in index.json whose record has no rim.
+constexpr const char* kLacksLastLayers = "lacks_last_layers";
+
 struct SalvagedStep {
   int64_t number = 0;
   size_t written = 0;
@@ -14,6 +17,7 @@ struct SalvagedStep {
   size_t unconfirmed = 0;         // Blocks that may have been saved after the snapshot.
   std::vector<std::string> lost;  // Names each saved block that could not be read, and why.
   std::string tiling_fault;
+  size_t cut_short = 0;  // Boxes with kLacksLastLayers.
   // Of a whole step.
   size_t unended = 0;            // Arrays that were written although no saved ending names them.
   std::vector<Slot> unended_by;  // The writers that are `missing`.

@@ -43,15 +43,20 @@ struct PartFiles {
     if (section.kind == ArrayKind::kText) lines.emplace_back(line_for(section))["text"] = section.value;
     if (section.kind == ArrayKind::kScalar)
       return write_array(section, {{}, {1, 1, 1}}, bytes_of(section.value));
-    const Dtype dtype = table.forms[section.form].dtype;
-    ByteSpan rest = body.span().subspan(section.offset);
-    std::span<const StoredChunk> chunks = std::span(part.header.chunks).subspan(section.first_chunk);
-    for (const Box& box : table.layouts[section.layout]) {
-      const FreshBuffer values(box.cells() * size_of(dtype));
-      Result<> done = decode_next_box(box, dtype, chunks, rest, values.bytes).and_then([&] {
-        return write_array(section, box, values.bytes);
-      });
+    const FieldSpec& form = table.forms[section.form];
+    EncodedChunks boxes{std::span(part.header.chunks).subspan(section.first_chunk),
+                        body.span().subspan(section.offset)};
+    EncodedChunks rims{boxes.chunks.subspan(section.chunk_count), boxes.body.subspan(section.size)};
+    for (size_t position = 0; const Box& box : table.layouts[section.layout]) {
+      const Rim rim = section.rims.empty() ? 0 : section.rims[position++];
+      const Box given = with_rim(box, rim);
+      const std::vector<Box> all = box_and_layers(box, rim);
+      const FreshBuffer values(given.cells() * size_of(form.dtype));
+      Result<> done = boxes.decode_next(std::span(all).first(1), form.dtype, given, values.bytes);
+      if (done) done = rims.decode_next(std::span(all).subspan(1), form.dtype, given, values.bytes);
+      if (done) done = write_array(section, given, values.bytes);
       if (!done) return done;
+      if (section.rims.empty() && has_lost_layers(form, box)) lines.back()[kLacksLastLayers] = true;
     }
     return {};
   }

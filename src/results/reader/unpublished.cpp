@@ -98,18 +98,21 @@ Result<Record> rebuild_record(const Run& run, StepIndex index, const RecordSourc
   return rebuilding.finish();
 }
 
-Result<> read_rebuilt(const Run& run, StepIndex index, const RecordSource& source, Dtype dtype,
-                      std::span<std::byte> values) {
-  const RecordHeader& header = source.record.entry.header;
-  const Result<Record> record = rebuild_record(run, index, source, [&](const PackedRecord& sibling) {
-    return run.store().read(layout::step_file(run.id(), index, sibling.file), sibling.entry.offset,
-                            sibling.entry.header.body_size());
+Result<Buffer> read_block_body(const Run& run, StepIndex index, const RecordSource& source) {
+  const auto read = [&](const PackedRecord& packed) {
+    return run.store().read(layout::step_file(run.id(), index, packed.file), packed.entry.offset,
+                            packed.entry.header.body_size());
+  };
+  if (!source.parities.empty())
+    return rebuild_record(run, index, source, read).map([](const Record& record) {
+      return join(record.body);
+    });
+  return read(source.record).and_then([&](const Buffer& body) -> Result<Buffer> {
+    const Result<> whole = check_body(source.record.entry.header, body.span());
+    if (whole) return body;
+    return fail(Code::kCorrupt, "{}: {}", layout::step_file(run.id(), index, source.record.file),
+                whole.error().message);
   });
-  if (!record) return fail(record.error());
-  const Buffer body = join(record->body);
-  ByteSpan rest = body.span();
-  std::span<const StoredChunk> chunks = header.chunks;
-  return decode_next_box(header.box, dtype, chunks, rest, values);
 }
 
 void check_boxes(Declaration declaration, UnpublishedStep& step) {
@@ -227,34 +230,40 @@ Result<bool> has_anything_to_salvage(const Run& run) {
   return false;
 }
 
-Result<Buffer> read_salvaged(const Run& run, StepIndex index, const SalvageableBlock& block) {
+Result<SalvagedBlock> read_salvaged(const Run& run, StepIndex index, const SalvageableBlock& block) {
   const FieldBlock place = run.declaration().block_at(block.slot);
   const Dtype dtype = run.declaration().fields[place.field].dtype;
   Error last{Code::kCorrupt, "its record is not in the store"};
   for (const RecordSource& source : block.copies) {
-    const PackedRecord& copy = source.record;
-    const RecordHeader& header = copy.entry.header;
-    const StoredBlock stored{place.block, header.digest, header.box, 0, copy.entry.offset, header.chunks};
-    const FreshBuffer values(header.box.cells() * size_of(dtype));
-    const Result<> done = !source.parities.empty()
-                              ? read_rebuilt(run, index, source, dtype, values.bytes)
-                              : read_block(run.store(), layout::step_file(run.id(), index, copy.file), stored,
-                                           dtype, header.box, values.bytes);
-    if (done) return values.buffer;
+    const RecordHeader& header = source.record.entry.header;
+    const Box box = with_rim(header.box, header.rim);
+    const FreshBuffer values(box.cells() * size_of(dtype));
+    const Result<> done = read_block_body(run, index, source).and_then([&](const Buffer& body) {
+      return EncodedChunks{header.chunks, body.span()}.decode_next(box_and_layers(header.box, header.rim),
+                                                                   dtype, box, values.bytes);
+    });
+    if (done) return SalvagedBlock{&header, values.buffer};
     if (!is_damage(done.error())) return fail(done.error());
     last.message = done.error().message;
   }
   return fail(last);
 }
 
-Result<> decode_next_box(const Box& box, Dtype dtype, std::span<const StoredChunk>& chunks, ByteSpan& body,
-                         std::span<std::byte> values) {
-  for (const Chunk& chunk : chunks_of(box, dtype)) {
-    const Result<> decoded = decode_chunk(dtype, chunk.box.folded(), body.first(chunks.front().size),
-                                          values.subspan(chunk.offset, chunk.size));
-    if (!decoded) return decoded;
-    body = body.subspan(chunks.front().size);
-    chunks = chunks.subspan(1);
+Result<> EncodedChunks::decode_next(std::span<const Box> boxes, Dtype dtype, const Box& target,
+                                    std::span<std::byte> values) {
+  const size_t cell = size_of(dtype);
+  for (const Box& box : boxes) {
+    for (const Chunk& chunk : chunks_of(box, dtype)) {
+      const FreshBuffer own(chunk.size);
+      Result<> decoded = decode_chunk(dtype, chunk.box.folded(), body.first(chunks.front().size), own.bytes);
+      if (!decoded) return decoded;
+      for_each_row(chunk.box, [&](const Point& row) {
+        std::copy_n(&own.bytes[chunk.box.position_of(row) * cell], chunk.box.extent[2] * cell,
+                    &values[target.position_of(row) * cell]);
+      });
+      body = body.subspan(chunks.front().size);
+      chunks = chunks.subspan(1);
+    }
   }
   return {};
 }

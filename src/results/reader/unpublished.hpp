@@ -47,12 +47,22 @@ Result<Currency> currency_when_closed(const Run& run, const StoredSnapshot& stor
 // Of a closed run. False only if `salvage` would succeed, and find nothing.
 Result<bool> has_anything_to_salvage(const Run& run);
 
-// The values of the first copy that is intact. kCorrupt if there is none.
-Result<Buffer> read_salvaged(const Run& run, StepIndex index, const SalvageableBlock& block);
+struct SalvagedBlock {
+  const RecordHeader* header = nullptr;
+  Buffer values;  // Of its box with its rim.
+};
+// The first copy that is intact. kCorrupt if there is none.
+Result<SalvagedBlock> read_salvaged(const Run& run, StepIndex index, const SalvageableBlock& block);
 
-// Decodes the box with which the rest of an intact record starts, and moves `chunks` and `body` past it.
-Result<> decode_next_box(const Box& box, Dtype dtype, std::span<const StoredChunk>& chunks, ByteSpan& body,
-                         std::span<std::byte> values);
+// What is left of a checked body.
+struct EncodedChunks {
+  std::span<const StoredChunk> chunks;
+  ByteSpan body;
+
+  // Moves past the chunks of the boxes, and puts their cells into the array of `target`, in which they lie.
+  Result<> decode_next(std::span<const Box> boxes, Dtype dtype, const Box& target,
+                       std::span<std::byte> values);
+};
 
 // Gathers the parts of one whole step again. It keeps the pack that it read last, so ask for them by pack.
 class PartSalvager {
