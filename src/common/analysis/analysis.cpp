@@ -209,6 +209,10 @@ class AnalysisMerger::State {
     }
   }
 
+  void give_up(const Error& cause) {
+    for (auto& reducer : reducers_) reducer.give_up(cause);
+  }
+
   [[nodiscard]] bool all_failed() const {
     return std::ranges::all_of(reducers_, &Attempt<analysis::Reducer>::failed);
   }
@@ -252,6 +256,8 @@ AnalysisMerger::AnalysisMerger(const FieldSpec& field, const Stats& stats, const
 AnalysisMerger::~AnalysisMerger() = default;
 
 void AnalysisMerger::add(const std::string& partial) { state_->add(partial); }
+
+void AnalysisMerger::give_up(const Error& cause) { state_->give_up(cause); }
 
 bool AnalysisMerger::all_failed() const { return state_->all_failed(); }
 

@@ -70,6 +70,8 @@ class AnalysisMerger {
   AnalysisMerger(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options);
   ~AnalysisMerger();
   void add(const std::string& partial);
+  // For a share that cannot be mapped. Every analysis fails with this cause.
+  void give_up(const Error& cause);
   // True once every analysis has failed. The other shares may then be left out.
   [[nodiscard]] bool all_failed() const;
   FieldAnalysis finish();

@@ -179,6 +179,10 @@ Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, co
   for (Duration longest{0}; !under_way.empty();) {
     Result<Mapping::Mapped> mapped =
         co_await under_way.front().result(std::max(kLeastLateShare, 2 * longest));
+    if (!mapped && mapped.error().code == Code::kInvalid) {  // Every later try would be refused too.
+      merger->give_up(mapped.error());
+      break;
+    }
     if (!mapped) co_return fail(mapped.error());
     under_way.pop_front();
     longest = std::max(longest, mapped->took);
