@@ -12,6 +12,24 @@ def address_of(array: Any) -> Any:
     return array.__array_interface__["data"][0]  # `ctypes` imports a module, which fails at exit.
 
 
+def as_array(values: Any) -> Any:
+    """As numpy.asanyarray, but the items of a list keep their masks."""
+    array = np.asanyarray(values)
+    return np.ma.array(array, mask=_mask_of(values)) if _is_list(values) and _has_mask(values) else array
+
+
+def _is_list(values: Any) -> bool:
+    return isinstance(values, (list, tuple))
+
+
+def _has_mask(values: Any) -> bool:
+    return any(map(_has_mask, values)) if _is_list(values) else isinstance(values, np.ma.MaskedArray)
+
+
+def _mask_of(values: Any) -> Any:
+    return list(map(_mask_of, values)) if _is_list(values) else np.ma.getmaskarray(values)
+
+
 def as_cells(field: str, array: Any, fill_value: Optional[float], axes: int) -> Any:
     """With no mask, and with strides that the library reads rightly. An axis past `axes` has components."""
     if isinstance(array, np.ma.MaskedArray) and np.ma.is_masked(array):

@@ -9,7 +9,7 @@ from typing import Any, Optional
 import numpy as np
 
 from . import _writing_abi as abi
-from ._arrays import address_of, as_cells
+from ._arrays import address_of, as_array, as_cells
 from ._declaration import DTYPES, MAX_AXES, Field, c_attributes, c_field
 from ._library import Outcome, Status, c_string, check, in_slices, outcome_of
 from .errors import Invalid, InvalidBlock
@@ -159,7 +159,7 @@ class StepWriter:
                   shape: Optional[Sequence[int]], level: int,
                   options: dict[str, Any]) -> tuple[bytes, object]:
         is_text = isinstance(values, str)
-        array = np.zeros((), np.uint8) if is_text else np.asanyarray(values)
+        array = np.zeros((), np.uint8) if is_text else as_array(values)
         if "dtype" in options and np.dtype(stated := options.pop("dtype")) != array.dtype:
             raise Invalid(f"it is {stated}, but its values are {array.dtype}")
         components = options.get("components", 1)
@@ -180,7 +180,7 @@ class StepWriter:
 
     def _pack_column(self, table: str, name: str, values: Any,
                      options: Mapping[str, Any]) -> tuple[bytes, object]:
-        array = np.asanyarray(values)
+        array = as_array(values)
         if array.ndim not in (1, 2):
             raise Invalid(f"column {name!r} has {array.ndim} axes, but must have rows and at most components")
         own = _column_options(name, array.dtype, options)

@@ -12,7 +12,7 @@ from typing import Any, Optional, Union
 import numpy as np
 
 from . import _writing_abi as abi
-from ._arrays import address_of, as_cells
+from ._arrays import address_of, as_array, as_cells
 from ._declaration import DTYPES, MAX_AXES, Field, c_declaration, c_expiry, choice, integer
 from ._ending import Handle, close_or_report, is_success, watch_over
 from ._library import Outcome, Status, c_string, check, in_slices, outcome_of, slices
@@ -127,7 +127,7 @@ class Simulation:
 
     def _array(self, field: str, data: Any) -> Any:
         declared = self._fields[field]
-        array = np.asanyarray(data)
+        array = as_array(data)
         if array.dtype not in DTYPES:
             order = "" if array.dtype.isnative else " in a foreign byte order"
             raise InvalidBlock(
