@@ -47,6 +47,7 @@ A seat's registers are then a prefix with rising numbers, and a search by halves
 
 Leaving out attributes that have not changed would give a restarted program's resend another digest. Leaving them out of the digest would let a refused record with
 other attributes be published. So the digest covers them as they were given, and the record omits them only if a saved step has them.
+That last part [was wrong](bugs/repeated-attribute-was-dropped.md), and records now always have them.
 
 ## The table is in the body
 

@@ -274,3 +274,29 @@ with adios2.Stream(io, "named.bp", "w") as file:
         "adios2": 0, "T": 0, "ux": 5, "uy": 3, "vy": 4, "w[0]": 7}
     site.use_pool(AbsError="u*:3", RelError="*y:0.1")
     assert '"uy" has bounds of two kinds' in site.python(script, check=False).stderr
+
+
+def test_a_run_outlasts_a_failed_step_and_a_dispute(site):
+    site.use_pool()
+    done = site.python("""
+import contextlib, glob, time
+from mpi4py import MPI
+adios = adios2.Adios("adios2.xml", MPI.COMM_WORLD)
+io, Mode = adios.declare_io("output").impl, adios2.bindings.Mode
+io.DefineAttribute("title", "jet")
+io.DefineAttribute("date", str(MPI.COMM_WORLD.rank))
+file, large = io.Open("troubled.bp", Mode.Write), "x" * (4 << 20)
+io.DefineAttribute("large", large)
+for _ in range(2):
+    file.BeginStep()
+    with contextlib.suppress(RuntimeError):
+        file.EndStep()
+    io.RemoveAttribute("large")
+while not glob.glob(f"{STORE}/troubled/*/manifests/*"):
+    time.sleep(0.05)
+file.BeginStep()
+file.Close()
+""".replace("{STORE}", str(site.pool.store)), ranks=2, check=False)
+    assert "disagree on attribute 'date'" in done.stderr
+    steps = list(tidepool.results(site.pool.store)["troubled"].follow(timeout=20))
+    assert [step.attributes for step in steps] == [{"title": "jet"}] * 2
