@@ -1,0 +1,12 @@
+# A helper that was cut off declares a renamed run again
+
+**Found by** a tester of the fixes. Release 0.3.0 passed six such cuts.
+
+**How it shows.** Each of four helpers has a network namespace, and one's packets are dropped for about 3 s. Meanwhile 24 jobs each open the run `work` of a simulation of their own through the others,
+send a step and finish, and each folder is renamed to `final`. When the link returns, TCP delivers the old requests, and that helper declares `work` anew.
+The empty run is then the simulation's newest, so readers of the name get no steps, and a job with other fields gets `Conflict`.
+
+**Cause,** from reading the code. [The watch for pauses](stale-open-declared-a-phantom.md) sees only a stopped event loop. `Opener::prove` and `Opener::enter` take a request that is late in the network,
+or in the store, as fresh. Release 0.3.0 answered from the closed run in its directory, where `prove` now sees that the folder has gone.
+
+**Not fixed.** It has no test, since not every cut shows it.

@@ -1,0 +1,11 @@
+# Under a limit on memory, a burst ends helpers
+
+**Found by** a tester of the fixes.
+
+**How it shows.** With `prlimit --data`, each of four helpers may take 40 MB more than its `VmData` when idle. Eight ranks then send 8 MB each:
+`tidepool generate POOL --simulations 4 --ranks 2 --steps 2 --period 1 --encode helper --pictures --features-above 0.1`. All four helpers end.
+
+**Cause.** `bad_alloc` is caught only in jobs that return a `Result`. The logs show three other ends: the codec's invariant "out of memory for the codec" aborts,
+an uncaught `bad_alloc` on a thread terminates, and one on the event loop exits with 1.
+
+**Not fixed.** It has no test yet.

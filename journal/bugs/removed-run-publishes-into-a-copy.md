@@ -1,0 +1,12 @@
+# A removed run publishes into a fresh copy of its spin-up
+
+**Found by** a tester of the fixes. Release 0.3.0 does the same.
+
+**How it shows.** The idle `jet/spin`, with steps 0 and 1, is copied to `jet/exp`, where a job publishes step 2. `jet/exp` is removed, and the job saves step 3 before it stops.
+The spin-up is copied to `jet/exp` again, and within 12 s the pool publishes the old step 3 there. A new job is told to give the folder another name. After that rename it sends
+steps 2 to 4 with other values. Step 2 stays IN_DOUBT and step 3 gets `Conflict`. The finished run lacks step 2, and has the removed job's values in step 3.
+
+**Cause,** from reading the code. [The check for an earlier copy](copy-passed-for-the-run.md) is made only by `open`, `record_epoch` and `write_snapshot`.
+`RunFolder::check` goes by the uid, which a copy shares, so packs, `bring_back` and manifests go into the copy.
+
+**Not fixed.**
