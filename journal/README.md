@@ -59,6 +59,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [A pool is set to bear one failure or two](setting-of-failures.md)
 - [Adopting as a new run](adopting-as-a-new-run.md)
 - [Migrating ledgers offline](offline-migration.md)
+- [A folder knows its pool and its store](identities.md)
 - [One pool for a run](run-claims.md). **Superseded** by [one-judge](one-judge.md).
 
 ## Holding and repair

@@ -36,7 +36,7 @@ id=job-${job:?Slurm does not list this job}-$restarts
 scontrol update JobId="$job" JobName="$(job_name "$pool")"
 folder=$disk/tidepool-$id
 
-tidepool helper "$pool" --dir "$folder" --id "$id" --domain "$SLURMD_NODENAME" "${@:3}" &
+tidepool helper "$pool" --dir "$folder" --id "$id" "${@:3}" &
 helper=$!
 
 # Slurm signals this shell. Each signal also ends a `wait`, so wait again until the helper has gone.

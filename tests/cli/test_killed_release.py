@@ -223,11 +223,31 @@ def test_a_migration_that_was_cut_short_can_be_repeated(killed, tmp_path, lost):
     assert_is_whole(killed)
 
 
-@pytest.mark.parametrize("release", ["598ee29", "cbc8131"])
-def test_a_run_that_is_archived_during_the_migration_gets_its_blocks_back(tmp_path, release):
+def test_the_file_of_a_pool_that_shares_the_store_costs_no_block(tmp_path):
+    with (unpacked(tmp_path, "killed", "cbc8131") as cluster,
+          contextlib.closing(Cluster(tmp_path / "other", store=cluster.store)) as other):
+        other.run("migrate", *(cluster.dir / name for name in OLD))
+        upgrade(cluster, *OLD)
+        assert_is_whole(cluster)
+
+
+def test_another_pools_file_is_refused(tmp_path):
+    with (unpacked(tmp_path, "killed", "cbc8131") as cluster,
+          contextlib.closing(Cluster(tmp_path / "other")) as other):
+        before = files_of(cluster)
+        assert "their own pool's file" in other.refusal("migrate", *(cluster.dir / name for name in OLD))
+        assert files_of(cluster) == before
+
+
+@pytest.mark.parametrize("release, etcd", [("598ee29", "empty"), ("cbc8131", "empty"), ("cbc8131", "kept")])
+def test_a_run_that_is_archived_during_the_migration_gets_its_blocks_back(tmp_path, release, etcd):
     with unpacked(tmp_path, "killed", release) as cluster:
         archive = (cluster.store / "jet" / "r").rename(tmp_path / "archive")
-        assert "jet/r is not in the store" in migrate(cluster, *OLD)
+        if etcd == "kept":
+            cluster.restore_etcd(cluster.dir / "backup")
+            assert "jet/r is not in the store" in migrate(cluster, *OLD)
+        else:  # Nothing tells this pool from any other.
+            assert "put a run back in the store" in refusal(cluster, *OLD)
         archive.rename(cluster.store / "jet" / "r")
         upgrade(cluster, *OLD)
         assert_is_whole(cluster)

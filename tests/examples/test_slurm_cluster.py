@@ -69,7 +69,7 @@ def test_helpers_are_named_after_their_own_jobs_and_are_drained_one_by_one(slurm
     helpers = helpers_of_jobs(slurm, pool)
     assert helpers == ["job-1-0", "job-2_1-0", "job-2_2-0"]
     commands = slurm.shell("cat /proc/[0-9]*/cmdline || true").stdout.replace("\0", " ")
-    assert re.search(r"--id job-2_1-0 --domain n\d --plugin-dir scripts ", commands)
+    assert re.search(r"--id job-2_1-0 --plugin-dir scripts ", commands)
 
     hook(slurm, "other.toml", 3, 4, "job-1-0", helpers=["job-1-0"])  # Such as a job 1 of another cluster.
     hook(slurm, pool.file, 5, 6, "job-2_2-0", helpers=helpers)

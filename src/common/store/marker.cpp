@@ -4,6 +4,7 @@
 
 #include "common/format/layout.hpp"
 #include "common/store/ballast.hpp"
+#include "common/store/identity.hpp"
 #include "common/store/results.hpp"
 #include "common/store/s3_location.hpp"
 #include "common/store/shard_markers.hpp"
@@ -51,10 +52,7 @@ bool is_whole_bucket(const std::string& location) {
 
 Result<> mark_store(Store& store) {
   for (Store* part : store.parts()) {
-    const Result<bool> marked = has_file(*part, kStoreMarker).and_then([&](bool present) {
-      return present ? Result<bool>(true) : part->create(kStoreMarker, {});
-    });
-    if (!marked) return fail(marked.error());
+    if (const Result<std::string> id = settle_store_id(*part); !id) return fail(id.error());
   }
   // A first write fixes the list of shards. It must not be left to a whole pool's helpers to agree on.
   if (store.parts().size() > 1) {

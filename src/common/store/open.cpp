@@ -4,6 +4,7 @@
 
 #include "common/store/agreeing_store.hpp"
 #include "common/store/ballast.hpp"
+#include "common/store/identity.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/posix_store.hpp"
 #include "common/store/s3_store.hpp"
@@ -24,6 +25,9 @@ Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge
           return make_s3_store(std::move(bucket));
         })
         .map(make_agreeing_store)
+        .map([&](std::unique_ptr<Store> bucket) {
+          return age == StoreAge::kMustExist ? keeping_identity(std::move(bucket)) : std::move(bucket);
+        })
         .map(spending_ballast);
   }
   const size_t scheme_end = location.find("://");

@@ -2,10 +2,9 @@
 
 #include <fcntl.h>
 
-#include <random>
-
 #include "common/format/layout.hpp"
 #include "common/store/durable_folders.hpp"
+#include "common/store/identity.hpp"
 #include "common/store/shard_markers.hpp"
 
 namespace tp {
@@ -67,8 +66,7 @@ Result<Descriptor> StoreRoot::open() {
 Result<Descriptor> StoreRoot::open_to_write() {
   if (is_new()) static_cast<void>(open());  // Finds the marker, if there is one.
   if (!is_new()) return open();
-  std::random_device random;
-  const Buffer id(fmt::format("{:08x}{:08x}{:08x}{:08x}\n", random(), random(), random(), random()));
+  const Buffer id(draw_store_id());
   const auto made = make_durable_folder(path_).and_then(
       [&](const Descriptor& root) { return write_file(root, kStoreMarker, {id}, IfPresent::kKeep); });
   if (!made) return fail(Code::kUnavailable, "cannot make {}: {}", path_.string(), made.error().message());
@@ -77,13 +75,20 @@ Result<Descriptor> StoreRoot::open_to_write() {
 }
 
 SystemResult<bool> StoreRoot::has_same_id(const Descriptor& root) {
-  constexpr uint64_t kMostIdBytes = 64;
-  return Descriptor::open(root.number(), kStoreMarker, O_RDONLY)
-      .and_then([](const Descriptor& marker) { return read_range(marker, 0, kMostIdBytes); })
+  const auto read = [&](const char* key) {
+    return Descriptor::open(root.number(), key, O_RDONLY).and_then([](const Descriptor& file) {
+      return read_range(file, 0, kMostStoreIdBytes);
+    });
+  };
+  return read(kStoreMarker)
+      .and_then([&](const Buffer& id) -> SystemResult<Buffer> {
+        if (id.text().empty() && look_for(root, kLateStoreId)) return read(kLateStoreId);
+        return id;
+      })
       .map([this](const Buffer& id) {
         const std::lock_guard lock(mutex_);
-        if (!id_) id_ = id.text();
-        return *id_ == id.text();
+        if (id_.empty()) id_ = id.text();
+        return id_ == id.text();
       });
 }
 

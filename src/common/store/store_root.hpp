@@ -15,8 +15,11 @@
 
 namespace tp {
 
-// A file in the root of every store that Tidepool has made. In a folder it holds a random id, or nothing.
+// A file in the root of every store that Tidepool has made. It holds a random id.
 constexpr const char* kStoreMarker = ".tidepool-store";
+// Has the id if that file is empty, as one is that was made by hand or by an earlier release.
+constexpr const char* kLateStoreId = ".tidepool-id";
+constexpr uint64_t kMostStoreIdBytes = 64;
 
 // Thread-safe.
 class StoreRoot {
@@ -42,7 +45,7 @@ class StoreRoot {
   std::atomic<bool> marked_;  // Once the marker has been seen, nothing else will do.
   std::mutex& mutex_ = fork_lock();
   std::optional<std::string> witness_;  // What stands for the marker in a copy.
-  std::optional<std::string> id_;       // The first that was seen.
+  std::string id_;                      // The first that was seen.
 };
 
 }  // namespace tp

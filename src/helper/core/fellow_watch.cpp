@@ -50,7 +50,11 @@ void FellowWatch::look_at(const HelperEntry& helper, Fellow& fellow) {
     fellow = {};
     return;
   }
-  const bool closed = fellow.link != 0 && !node_.rpc.is_open(fellow.link);
+  // A link to a helper that has since joined at its address says nothing of this one.
+  const bool is_replaced = std::ranges::any_of(node_.directory.ring(), [&](const HelperEntry* other) {
+    return other->modified > helper.modified && other->identity.address == helper.identity.address;
+  });
+  const bool closed = is_replaced || (fellow.link != 0 && !node_.rpc.is_open(fellow.link));
   fellow = {node_.peers.link(helper.identity.address), closed ? fellow.closures + 1 : 0};
   if (fellow.closures == kClosuresOfTheGone) on_gone_();
 }

@@ -61,7 +61,8 @@ class Helper::Parts {
                                      [this](GetHelperReport /*request*/, const Caller& caller) {
                                        search_.refresh([this, caller] { caller.reply(report()); });
                                      });
-    proof_.observe([this] {
+    proof_.observe([this, tell = std::move(config.on_store_proved)]() mutable {
+      if (tell && proof_.anchor() != Incarnation{}) std::exchange(tell, nullptr)();
       if (proof_.refusal()) give_up(*proof_.refusal());
     });
   }
@@ -156,6 +157,13 @@ class Helper::Parts {
         logged = node_.loop.now();
       }
       co_await sleep(node_.loop, kCheckPeriod);
+    }
+    if (membership_.displaced() && members_.size() > 0) {
+      refusal_ = {
+          Code::kConflict,
+          fmt::format("another helper has the id '{}', so this one cannot hand over its votes. Keep both "
+                      "folders, end the other helper, and drain first this folder and then that one",
+                      node_.self.id)};
     }
     members_.close();
     co_await membership_.leave();

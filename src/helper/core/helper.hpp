@@ -29,6 +29,8 @@ struct HelperConfig {
   FailureSetting failures;  // As its pool file and its folder have it.
   // Hears of each later setting, to keep it for the next start.
   std::function<void(FailureSetting)> on_failures = [](FailureSetting) {};
+  // Called once, when its store has turned out to be the pool's.
+  std::function<void()> on_store_proved = [] {};
   int64_t pid = 0;  // These two are only shown to operators.
   std::string dir;
   uint64_t staging_bytes = uint64_t{4} << 30;  // Most that it keeps on its disk before it answers busy.
@@ -58,12 +60,12 @@ class Helper {
 
   // True once it has joined and takes blocks.
   [[nodiscard]] bool serving() const;
-  // Why it can take no part in the pool, if that is so. It has then either never joined, or drained.
+  // Why it can take no part in the pool, if that is so. Its folder must then be kept.
   [[nodiscard]] std::optional<Error> refusal() const;
   // True if it joined during an outage of the store, which has ended for the others and not for it.
   [[nodiscard]] bool is_alone_without_store() const;
   // Refuses new work, passes on its records and ledgers and leaves the pool. After `done`, the process may
-  // exit and its folder may be deleted.
+  // exit and its folder may be deleted, unless there is a refusal().
   void drain(std::function<void()> done);
   [[nodiscard]] HelperReport report() const;
   // For services that run beside it on its loop.

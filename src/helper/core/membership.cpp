@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/env/address.hpp"
+
 namespace tp {
 namespace {
 
@@ -62,13 +64,24 @@ Task<> Membership::restore_failures() {
 // Every write is conditional, so one that an earlier incarnation left in flight cannot undo a later one.
 Task<> Membership::maintain() {
   co_await restore_failures();
+  bool has_waited = false;
   while (!leaving_) {
     if (!node_.directory.loaded() || is_up_to_date() || pool_is_foreign()) {
       co_await changed_;
       continue;
     }
     const HelperEntry* now = node_.directory.helper(node_.self.id);
-    if (joined_ && now != nullptr && now->identity.incarnation != node_.self.incarnation) {
+    const bool is_anothers = now != nullptr && now->identity.incarnation != node_.self.incarnation &&
+                             (joined_ || is_of_another_folder(*now));
+    if (is_anothers && !joined_ && !node_.draining()) {
+      if (!std::exchange(has_waited, true)) {
+        spdlog::warn("the helper at {} has the id '{}'; this one joins once that has gone",
+                     now->identity.address, node_.self.id);
+      }
+      co_await changed_;
+      continue;
+    }
+    if (is_anothers) {
       spdlog::error("another helper, at {}, has joined as '{}'; this one takes no further part",
                     now->identity.address, node_.self.id);
       displaced_ = true;
@@ -86,6 +99,13 @@ Task<> Membership::maintain() {
     const Instant retry = retry_after(node_.loop, outcome);
     while (node_.loop.now() < retry && modified() == entry.modified) co_await changed_.until(retry);
   }
+}
+
+// True if its helper may be at work. One in this very folder has ended, since the folder is locked.
+bool Membership::is_of_another_folder(const HelperEntry& entry) const {
+  return node_.directory.state_of(entry) <= HelperState::kDraining &&
+         entry.identity.address != node_.self.address &&
+         (entry.dir != dir_ || host_of(entry.identity.address) != host_of(node_.self.address));
 }
 
 // Its helpers would send this one work, and be refused.

@@ -23,6 +23,7 @@ class Membership {
   Task<> maintain();
   Task<> restore_failures();
   [[nodiscard]] bool is_up_to_date() const;
+  [[nodiscard]] bool is_of_another_folder(const HelperEntry& entry) const;
   [[nodiscard]] bool pool_is_foreign() const;
   [[nodiscard]] Revision modified() const;  // Of the entry under its id.
 

@@ -27,7 +27,9 @@ std::set<HelperId> absent_members(const Directory& directory) {
   std::set<HelperId> absent;
   for (const auto& [id, run] : directory.runs()) {
     for (const Identity& member : run->ledger.members) {
-      if (directory.helper(member.id) == nullptr) absent.insert(member.id);
+      const HelperEntry* entry = directory.helper(member.id);
+      if (entry == nullptr || (entry->state == HelperState::kLost && !entry->gives_up(member.incarnation)))
+        absent.insert(member.id);
     }
   }
   return absent;
@@ -75,13 +77,14 @@ Task<Result<PoolStatus>> OperatorDesk::pool_status(GetPoolStatus /*request*/, Pr
   const Directory& directory = node_.directory;
   PoolStatus status{
       .view = directory.view_version(), .doubt = std::move(doubt), .failures = directory.failures()};
+  const std::set<HelperId> absent = absent_members(directory);
   for (const auto& [id, helper] : directory.helpers()) {
+    if (absent.contains(id)) continue;
     const Identity& identity = helper.identity;
     status.helpers.push_back({id, identity.address, identity.domain, directory.state_of(helper),
                               who.is_pool() ? helper.pid : 0, who.is_pool() ? helper.dir : ""});
   }
-  for (const HelperId& id : absent_members(directory))
-    status.helpers.push_back({id, {}, {}, HelperState::kSilent});
+  for (const HelperId& id : absent) status.helpers.push_back({id, {}, {}, HelperState::kSilent});
   for (const auto& [id, run] : directory.runs()) {
     if (!check_owner(id.name, run->owner, who)) continue;
     RunSummary& summary =
@@ -218,8 +221,7 @@ Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request, Principal /*who
                                    : absent_members(node_.directory).contains(request.helper);
   if (known == nullptr && is_awaited) known = &absent;
   if (known == nullptr) co_return fail(Code::kNotFound, "the pool has no helper '{}'", request.helper);
-  if (known->state == HelperState::kLost) co_return NoReply{};
-  if (node_.directory.state_of(*known) != HelperState::kSilent) {
+  if (node_.directory.state_of(*known) <= HelperState::kDraining) {
     co_return fail(
         Code::kInvalid,
         "helper '{}' is alive, or was a few seconds ago; drain it with SIGTERM instead. If it came back "
@@ -228,6 +230,13 @@ Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request, Principal /*who
   }
   HelperEntry lost = *known;
   lost.state = HelperState::kLost;
+  for (const auto& [id, run] : node_.directory.runs()) {
+    for (const Identity& member : run->ledger.members) {
+      if (member.id == request.helper && !lost.gives_up(member.incarnation))
+        lost.awaited.push_back(member.incarnation);
+    }
+  }
+  if (known->state == lost.state && known->awaited == lost.awaited) co_return NoReply{};
   KvTransaction change = replace(lost);
   change.unchanged.emplace_back(keys::alive(lost.identity.incarnation), 0);
   const Result<KvOutcome> outcome = co_await node_.transact(change);

@@ -19,6 +19,7 @@
 #include "helper/daemon/revocations.hpp"
 #include "helper/daemon/stop_signals.hpp"
 #include "helper/disk/segment_journal.hpp"
+#include "helper/setup/allegiance.hpp"
 #include "helper/setup/helper_folder.hpp"
 #include "helper/setup/services.hpp"
 #include "helper/upkeep/dean.hpp"
@@ -110,7 +111,8 @@ Task<> drain_when_unfit(Loop& loop, const LateStore& store, std::function<void()
 Task<> stand_aside_without_store(EventLoop& loop, Helper& helper, const bool& leaving) {
   while (!helper.is_alone_without_store()) co_await sleep(loop, 100ms);
   spdlog::warn("the store is back for the other helpers and not for this one, which drains and waits for it");
-  helper.drain([&] { leaving ? loop.stop() : restart_process("drained for want of the store"); });
+  helper.drain(
+      [&] { leaving || helper.refusal() ? loop.stop() : restart_process("drained for want of the store"); });
 }
 
 // Only work that must come to an end counts.
@@ -172,6 +174,7 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   config.feed.seeds = pool.seeds;
   config.signing_key = derive_signing_key(pool.credentials.key);
   if (Result<> taken = take_identity(config); !taken) return taken;
+  if (Result<> own = remember_pool(config.dir, pool); !own) return own;
   config.failures = std::max(FailureSetting{.failures = pool.failures}, remembered_failures(config.dir));
   // On the loop's thread, so that changes are written in order. A pool sees very few.
   config.on_failures = [dir = config.dir](FailureSetting setting) {
@@ -179,7 +182,10 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
     if (const Result<> kept = remember_failures(dir, setting); !kept) spdlog::warn(kept.error().message);
   };
 
-  LateStore store(pool);
+  LateStore store(pool, config.dir);
+  config.on_store_proved = [&store] {
+    if (const Result<> kept = store.remember(); !kept) spdlog::warn(kept.error().message);
+  };
   store.await_first_try(kStorePatience);
   if (const std::optional<Error> refusal = store.refusal()) return fail(*refusal);
   const std::unique_ptr<EventLoop> loop = EventLoop::create();

@@ -3,17 +3,22 @@
 #include <spdlog/spdlog.h>
 
 #include "common/store/marks.hpp"
+#include "helper/setup/allegiance.hpp"
 #include "helper/setup/services.hpp"
 
 namespace tp {
 
-LateStore::LateStore(PoolFile pool)
-    : opener_([this, pool = std::move(pool)](const std::stop_token& stop) { keep_trying(stop, pool); }) {}
+LateStore::LateStore(PoolFile pool, std::filesystem::path folder)
+    : pool_(std::move(pool)),
+      folder_(std::move(folder)),
+      opener_([this](const std::stop_token& stop) { keep_trying(stop); }) {}
 
-void LateStore::keep_trying(const std::stop_token& stop, const PoolFile& pool) {
+void LateStore::keep_trying(const std::stop_token& stop) {
   std::string last_error;
   for (Duration pause = 250ms; !stop.stop_requested(); pause = std::min<Duration>(2 * pause, 2s)) {
-    Result<std::unique_ptr<Store>> store = open_checked_store(pool);
+    Result<std::unique_ptr<Store>> store = open_checked_store(pool_, folder_);
+    const Result<std::string> identity = store ? identify_store(**store) : std::string();
+    if (!identity) store = fail(identity.error());
     const Result<TokenIds> revoked = store ? read_marks(**store, kRevokedTokens) : TokenIds();
     if (!revoked) store = fail(Code::kUnavailable, "{}", revoked.error().message);
     const bool is_final = store || store.error().permanent();
@@ -21,6 +26,7 @@ void LateStore::keep_trying(const std::stop_token& stop, const PoolFile& pool) {
       spdlog::warn("{}; trying again", last_error);
     std::unique_lock lock(mutex_);
     if (store) revoked_ = *revoked;
+    if (store) identity_ = *identity;
     outcome_ = std::move(store);
     changed_.notify_all();
     if (is_final) return;
@@ -42,6 +48,11 @@ std::optional<Error> LateStore::refusal() const {
 std::optional<TokenIds> LateStore::revoked() const {
   const std::scoped_lock lock(mutex_);
   return revoked_;
+}
+
+Result<> LateStore::remember() const {
+  return target().and_then(
+      [this](Store* /*opened*/) { return remember_store(folder_, pool_.store, identity_); });
 }
 
 Result<Store*> LateStore::target() const {

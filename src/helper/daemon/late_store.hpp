@@ -15,7 +15,7 @@ namespace tp {
 class LateStore final : public ForwardingStore {
  public:
   // Keeps trying in a thread of its own.
-  explicit LateStore(PoolFile pool);
+  LateStore(PoolFile pool, std::filesystem::path folder);
 
   // Returns once the first try has ended, or after `patience`.
   void await_first_try(Duration patience);
@@ -23,15 +23,20 @@ class LateStore final : public ForwardingStore {
   [[nodiscard]] std::optional<Error> refusal() const;
   // The tokens that it had as revoked when it was opened. Nothing until then.
   [[nodiscard]] std::optional<TokenIds> revoked() const;
+  // Ties the helper's folder to this store, which must have been opened.
+  [[nodiscard]] Result<> remember() const;
 
  private:
-  void keep_trying(const std::stop_token& stop, const PoolFile& pool);
+  void keep_trying(const std::stop_token& stop);
   [[nodiscard]] Result<Store*> target() const override;
 
+  const PoolFile pool_;
+  const std::filesystem::path folder_;
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   std::optional<Result<std::unique_ptr<Store>>> outcome_;  // Of the last try.
   std::optional<TokenIds> revoked_;
+  std::string identity_;
   std::jthread opener_;
 };
 

@@ -73,10 +73,10 @@ Task<Sealed> seal_members(Node& node, RunRef run, uint64_t round, size_t page_vo
     // Whoever is at the address of a member that is not listed may follow another etcd.
     const HelperEntry* now = node.directory.helper(epoch.members[i].id);
     if (now == nullptr) continue;
-    if (now->state == HelperState::kLost) {
+    if (now->gives_up(epoch.members[i].incarnation)) {
       node.count("handover_without_forgotten_member");
       sealed.states[i] = LedgerState{.standing = Standing::kForgotten};
-    } else {
+    } else if (now->state != HelperState::kLost) {
       readers.spawn(read(i, now->identity.address));
       ++awaited;
     }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/env/address.hpp"
 #include "helper/ledger/ask_members.hpp"
 #include "helper/ledger/bequest.hpp"
 #include "helper/ledger/chain.hpp"
@@ -13,9 +14,28 @@ namespace {
 constexpr Duration kStrangerPatience = 300ms;
 constexpr Duration kOtherEtcdPatience = 2s;
 
-// The members that still have their incarnations, although this helper's etcd does not list those. On this
-// machine, silence shows one too: a process that has ended refuses the connection.
+// On a machine that is up, a process that has ended refuses the connection. Elsewhere silence shows nothing,
+// so a helper at another address cannot stand for a member that this etcd has never seen it follow.
+bool may_be_paused(const Node& node, const Identity& member, bool has_moved) {
+  const auto shares_host = [&](const Identity& other) {
+    return host_of(other.address) == host_of(member.address);
+  };
+  if (shares_host(node.self) ||
+      std::ranges::any_of(node.directory.ring(), shares_host, &HelperEntry::identity))
+    return true;
+  const HelperEntry* heir = node.directory.helper(member.id);
+  if (heir != nullptr && heir->state == HelperState::kLost) return false;
+  // Its fellows' folders may have come along with this helper's, and not have joined yet.
+  return !node.directory.has_listed(member.incarnation) &&
+         (heir != nullptr ? heir->identity.address != member.address : has_moved);
+}
+
+// The members that still have their incarnations, or may have, although this helper's etcd does not list
+// those.
 Task<std::vector<Identity>> find_strangers(Node& node, RunId run, Epoch epoch) {
+  const bool has_moved = std::ranges::any_of(epoch.members, [&](const Identity& member) {
+    return member.id == node.self.id && host_of(member.address) != host_of(node.self.address);
+  });
   std::erase_if(epoch.members,
                 [&](const Identity& member) { return node.directory.helper(member.incarnation) != nullptr; });
   const Inbox<Answer<LedgerState>> answers(node.loop);
@@ -31,7 +51,7 @@ Task<std::vector<Identity>> find_strangers(Node& node, RunId run, Epoch epoch) {
     const Answer<LedgerState> answer = co_await answers;
     const Identity& member = epoch.members[answer.from];
     if (answer.result && answer.result->standing == Standing::kIntact) strangers.push_back(member);
-    if (answer.result || !member.address.starts_with("127.")) continue;
+    if (answer.result || !may_be_paused(node, member, has_moved)) continue;
     const Code code = answer.result.error().code;
     if (code == Code::kTimeout) paused.push_back(member);
     // A link that has long been silent is closed at this end, which fails its calls too. A new one is not.

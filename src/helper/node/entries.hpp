@@ -24,12 +24,20 @@ struct HelperEntry {
   HelperState state = HelperState::kActive;  // Never kSilent: that follows from the lease.
   int64_t pid = 0;
   std::string dir;
-  Revision modified = 0;            // Not stored: etcd's.
-  uint8_t wire_version = 1;         // Version 0.1.0 stored none.
-  std::vector<Address> unused;      // It stored former addresses in this place.
-  Incarnation anchor{};             // The helper whose store this one has shown itself to have.
-  std::vector<Incarnation> former;  // Its last few.
-  MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version, anchor, former)
+  Revision modified = 0;             // Not stored: etcd's.
+  uint8_t wire_version = 1;          // Version 0.1.0 stored none.
+  std::vector<Address> unused;       // It stored former addresses in this place.
+  Incarnation anchor{};              // The helper whose store this one has shown itself to have.
+  std::vector<Incarnation> former;   // Its last few.
+  std::vector<Incarnation> awaited;  // Others that ledgers had under its id when it was forgotten.
+  MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version, anchor, former, awaited)
+
+  // The entry may be from a backup, and older than a member that has its id.
+  [[nodiscard]] bool gives_up(Incarnation member) const {
+    return state == HelperState::kLost &&
+           (member == identity.incarnation || std::ranges::count(former, member) > 0 ||
+            std::ranges::count(awaited, member) > 0);
+  }
 };
 
 struct FailuresEntry {

@@ -7,6 +7,7 @@
 
 #include "common/pool/folder_lock.hpp"
 #include "common/pool/private_file.hpp"
+#include "helper/setup/allegiance.hpp"
 #include "helper/setup/old_votes.hpp"
 
 namespace tp {
@@ -15,6 +16,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::array<std::string_view, 4> kPhaseNames = {"starting", "serving", "draining", "drained"};
+
+// Earlier releases take it for part of the id, which they then refuse.
+constexpr std::string_view kIdEnd = "\n";
 
 std::string phase_line(HelperPhase phase) {
   return fmt::format("{} {}\n", getpid(), kPhaseNames.at(static_cast<size_t>(phase)));
@@ -37,13 +41,11 @@ Result<> check_id(const HelperId& id) {
 }
 
 Result<HelperId> settle_id(const fs::path& folder, const HelperId& wanted, const HelperId& fresh) {
-  Result<std::string> remembered = read_small_file(folder / "id");
+  Result<std::string> remembered = read_helper_id(folder);
   if (!remembered && remembered.error().code != Code::kNotFound) return remembered;
   if (!remembered) {
     const HelperId& id = wanted.empty() ? fresh : wanted;
-    return check_id(id).and_then([&] { return write_private_file(folder / "id", id); }).map([&] {
-      return id;
-    });
+    return check_id(id).map([&] { return id; });
   }
   if (!wanted.empty() && wanted != *remembered) {
     return fail(Code::kConflict, "{} belongs to helper {}, and cannot be used as {}", folder.string(),
@@ -81,12 +83,27 @@ Result<HelperId> claim_helper_folder(const fs::path& folder, const HelperId& wan
   }
   const bool has_drained = read_phase(folder).phase == HelperPhase::kDrained;
   if (const Result<> migrated = check_migrated(folder, has_drained); !migrated) return fail(migrated.error());
+  if (const Result<> written = write_helper_id(folder, *id); !written) return fail(written.error());
   if (!has_drained) {
     announce_phase(folder, HelperPhase::kStarting);
     return id;
   }
+  if (const Result<> released = release_folder(folder); !released) return fail(released.error());
   // This one is synced. If "drained" came back after a power cut, a folder with blocks would be deleted.
   return write_private_file(folder / "phase", phase_line(HelperPhase::kStarting)).map([&] { return *id; });
+}
+
+Result<HelperId> read_helper_id(const fs::path& folder) {
+  return read_small_file(folder / "id").and_then([&](const std::string& text) -> Result<HelperId> {
+    const size_t end = text.find('\n');
+    if (end == std::string::npos || text.substr(end) == kIdEnd) return text.substr(0, end);
+    return fail(Code::kConflict, "{} is damaged, or from a later release", (folder / "id").string());
+  });
+}
+
+Result<> write_helper_id(const fs::path& folder, const HelperId& id) {
+  const std::string text = id + std::string(kIdEnd);
+  return read_small_file(folder / "id") == text ? Result<>() : write_private_file(folder / "id", text);
 }
 
 void announce_phase(const fs::path& folder, HelperPhase phase) {

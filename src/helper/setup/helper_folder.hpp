@@ -1,7 +1,8 @@
 // A helper's folder.
 //
 //   lock                held by the helper while it runs
-//   id                  whose journals these are
+//   id                  whose journals these are, and a newline for which earlier releases refuse the folder
+//   pool, store         whom it serves: see allegiance.hpp
 //   phase               "PID PHASE", for whoever manages the process. Touched as a drain gets on
 //   failures            the last FailureSetting that the helper has heard of, if not the default
 //   records/, votes/    the journals
@@ -28,6 +29,11 @@ Result<> make_helper_folder(const std::filesystem::path& folder);
 // has an earlier release's votes.
 Result<HelperId> claim_helper_folder(const std::filesystem::path& folder, const HelperId& wanted,
                                      const HelperId& fresh);
+
+// kNotFound if the folder has none.
+Result<HelperId> read_helper_id(const std::filesystem::path& folder);
+// From then on, no earlier release starts in the folder. It would drop the entries that it cannot read.
+Result<> write_helper_id(const std::filesystem::path& folder, const HelperId& id);
 
 // Not synced: losing kDrained only makes the folder be started and drained once more.
 void announce_phase(const std::filesystem::path& folder, HelperPhase phase);

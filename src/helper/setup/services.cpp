@@ -5,6 +5,7 @@
 #include "common/store/exclusive.hpp"
 #include "common/store/marker.hpp"
 #include "common/store/open.hpp"
+#include "helper/setup/allegiance.hpp"
 
 namespace tp {
 namespace {
@@ -40,12 +41,14 @@ Result<> check_store_is_there(const PoolFile& pool) {
   });
 }
 
-Result<std::unique_ptr<Store>> open_checked_store(const PoolFile& pool) {
+Result<std::unique_ptr<Store>> open_checked_store(const PoolFile& pool, const std::filesystem::path& folder) {
   return open_store(pool.store, StoreAge::kMustExist)
-      .and_then([](std::unique_ptr<Store> store) {
+      .and_then([&](std::unique_ptr<Store> store) {
         const std::vector<Store*> parts = store->parts();
         Store& part = *parts[std::random_device()() % parts.size()];
-        return check_and_mark(part, 1).map([&] { return std::move(store); });
+        return check_folders_store(folder, pool.store, *store)
+            .and_then([&] { return check_and_mark(part, 1); })
+            .map([&] { return std::move(store); });
       })
       .map_error(std::bind_front(unusable_store, pool.store));
 }

@@ -267,7 +267,8 @@ HelperReports AdminClient::reports_of(const PoolStatus& pool) {
   std::vector<Result<HelperReport>> answers = helper_reports(addresses, 500ms);
   HelperReports reports(pool.helpers.size());
   for (size_t i = 0; i < asked.size(); ++i) {
-    if (answers[i]) reports[asked[i]] = std::move(*answers[i]);
+    // Another helper may have taken the address of one that has died.
+    if (answers[i] && answers[i]->id == pool.helpers[asked[i]].id) reports[asked[i]] = std::move(*answers[i]);
   }
   return reports;
 }

@@ -1,6 +1,5 @@
 #include "operator/local/migration.hpp"
 
-#include "common/pool/private_file.hpp"
 #include "helper/setup/helper_folder.hpp"
 #include "operator/admin/services.hpp"
 #include "operator/local/local_pool.hpp"
@@ -12,7 +11,7 @@ namespace {
 namespace fs = std::filesystem;
 
 Result<migrate::HelperFolder> stopped_helper_in(const fs::path& folder) {
-  const Result<std::string> id = read_small_file(folder / "id");
+  const Result<std::string> id = read_helper_id(folder);
   if (!id)
     return fail(Code::kInvalid, "{} is not a helper's folder: {}", folder.string(), id.error().message);
   const FolderState state = inspect_helper_folder(folder);

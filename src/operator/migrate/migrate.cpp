@@ -2,6 +2,8 @@
 
 #include "helper/ledger/chain.hpp"
 #include "helper/ledger/left_runs.hpp"
+#include "helper/setup/allegiance.hpp"
+#include "helper/setup/helper_folder.hpp"
 #include "helper/setup/old_votes.hpp"
 #include "operator/admin/services.hpp"
 #include "operator/migrate/old_journal.hpp"
@@ -78,6 +80,7 @@ Result<> install(const Request& request, const OldEtcd& etcd, const std::vector<
       add_entries(journals[member.id], *plan.info, epoch, plan.finding.ledger);
   }
   for (const HelperFolder& folder : request.folders) {
+    if (Result<> fenced = write_helper_id(folder.path, folder.id); !fenced) return fenced;
     auto entries = journals.extract(folder.id);
     if (Result<> done = entries ? append_votes(folder.path, std::move(entries.mapped())) : Result<>(); !done)
       return done;
@@ -148,6 +151,13 @@ Result<bool> is_needed(const Request& request) {
 Result<std::vector<std::string>> migrate(const Request& request) {
   const Result<std::unique_ptr<Store>> store = open_store(request.pool.store, StoreAge::kMustExist);
   if (!store) return fail(store.error());
+  for (const HelperFolder& folder : request.folders) {
+    if (folder.is_drained) continue;
+    const Result<> fits = check_folders_pool(folder.path, request.pool).and_then([&] {
+      return check_folders_store(folder.path, request.pool.store, **store);
+    });
+    if (!fits) return fail(fits.error());
+  }
   const Result<OldEtcd> etcd = read_old_etcd(request.pool);
   if (!etcd) return fail(etcd.error());
   const Result<std::vector<RunPlan>> plans = read_folders(request.folders).and_then([&](OldCopies copies) {

@@ -15,7 +15,11 @@ void take_in(OldEtcd& found, const KvChange& change) {
   const ByteSpan value = change.value ? bytes_of(*change.value) : ByteSpan();
   if (change.key.starts_with(keys::kHelpers)) {
     // Later fields differ between releases.
-    const auto entry = deserialize<std::tuple<Identity, HelperState>>(value);
+    const auto entry = deserialize<std::tuple<Identity, HelperState, int64_t, std::string>>(value);
+    if (entry) {
+      found.incarnations.insert(std::get<Identity>(*entry).incarnation);
+      found.folders.insert(std::get<std::string>(*entry));
+    }
     const bool is_lost = entry && std::get<HelperState>(*entry) == HelperState::kLost;
     (is_lost ? found.forgotten : found.helpers).insert(change.key.substr(keys::kHelpers.size()));
   } else if (Result<OldEntry> entry = deserialize<OldEntry>(value);

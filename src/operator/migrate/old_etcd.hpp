@@ -11,6 +11,8 @@ namespace tp::migrate {
 struct OldEtcd {
   std::set<HelperId> helpers;  // That have neither drained nor been forgotten.
   std::set<HelperId> forgotten;
+  std::set<Incarnation> incarnations;  // Of both kinds.
+  std::set<std::filesystem::path> folders;
   std::map<RunId, OldEntry> runs;
 };
 

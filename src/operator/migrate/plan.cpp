@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "common/format/envelope.hpp"
 #include "operator/migrate/store_traces.hpp"
 
 namespace tp::migrate {
@@ -21,6 +22,7 @@ class Planner {
     const auto sequence_of = [&](std::optional<uint64_t> told) {
       return told.value_or(is_there && !info->has_intact_mark ? info->sequence : 0);
     };
+    is_own_pool_ |= std::ranges::any_of(copies, [&](const OldCopy& copy) { return etcd_knows(name, copy); });
     std::map<uint64_t, Traces> namesakes;
     for (OldCopy& copy : copies)
       namesakes[sequence_of(copy.config.origin.sequence)].copies.push_back(std::move(copy));
@@ -31,6 +33,7 @@ class Planner {
       namesakes.erase(info->sequence);
     }
     for (const auto& [sequence, traces] : namesakes) {
+      note_strays(name, traces.copies);
       // Most are stale copies of runs that were deleted, which must not hold the others up.
       Result<Finding> finding = weigh(traces);
       if (finding && !finding->ledger.votes.empty())
@@ -40,6 +43,16 @@ class Planner {
   }
 
   Result<std::vector<RunPlan>> finish() {
+    for (const HelperFolder& folder : request_.folders)
+      is_own_pool_ |= etcd_.folders.contains(std::filesystem::weakly_canonical(folder.path));
+    if (!is_own_pool_ && !strays_.empty()) {
+      return fail(
+          Code::kConflict,
+          "the folders have votes for {}, and nothing in this pool's etcd or store shows that they are "
+          "its helpers'. Give their own pool's file, or put a run back in the store. If those runs are "
+          "gone for good, delete `votes` in the folders",
+          fmt::join(strays_, ", "));
+    }
     for (const HelperFolder& folder : request_.folders) missing_.erase(folder.id);
     for (const HelperId& helper : etcd_.forgotten) missing_.erase(helper);
     if (request_.without_missing || (missing_.empty() && short_of_copies_.empty())) return std::move(plans_);
@@ -53,11 +66,38 @@ class Planner {
   }
 
  private:
+  // Helpers' ids and runs' names recur in other pools. These numbers are random.
+  [[nodiscard]] bool etcd_knows(const RunId& name, const OldCopy& copy) const {
+    const auto entry = etcd_.runs.find(name);
+    return (entry != etcd_.runs.end() && entry->second.ledger.id == copy.config.id) ||
+           std::ranges::any_of(copy.config.members, [&](const Identity& member) {
+             return etcd_.incarnations.contains(member.incarnation);
+           });
+  }
+
+  void note_strays(const RunId& name, const std::vector<OldCopy>& copies) {
+    if (std::ranges::any_of(copies, [](const OldCopy& copy) { return !copy.state.votes.empty(); }))
+      strays_.insert(to_string(name));
+  }
+
+  void note_keeper(const RunId& name, const std::vector<OldCopy>& copies, bool is_this_pool) {
+    is_own_pool_ |= is_this_pool && !copies.empty();
+    note_strays(name, copies);
+  }
+
   Result<> add_stored(const RunInfo& info, Traces traces) {
     const RunId& id = info.declaration.id;
     const auto links = list_numbered(store_, layout::epoch_folder(id));
     if (!links) return fail(links.error());
-    if (!links->empty()) return check_none_was_left_out(id, traces.copies);
+    if (!links->empty()) {
+      const Result<Epoch> first =
+          store_.read_all(layout::epoch(id, links->begin()->first)).and_then([](const Buffer& link) {
+            return unwrap<Epoch>(FileKind::kEpoch, link.span());
+          });
+      if (!first && !is_damage(first.error())) return fail(first.error());
+      note_keeper(id, traces.copies, first && first->pool.id == request_.name.id);
+      return check_none_was_left_out(id, traces.copies);
+    }
     const Result<bool> closed = has_file(store_, layout::closed(id));
     if (!closed || *closed) return closed.map([](bool /*closed*/) {});
     Result<StoreTraces> stored = read_store_traces(store_, info, request_.name);
@@ -65,6 +105,7 @@ class Planner {
     traces.store = std::move(*stored);
     Result<Finding> finding = weigh(traces);
     if (!finding) return fail(finding.error().code, "{}: {}", to_string(id), finding.error().message);
+    note_keeper(id, traces.copies, finding->kind != Finding::Kind::kForeign);
     if (finding->kind == Finding::Kind::kForeign) return {};
     missing_.insert(finding->members.begin(), finding->members.end());
     if (finding->lacks_copies) short_of_copies_.push_back(to_string(id));
@@ -99,6 +140,8 @@ class Planner {
   const OldEtcd& etcd_;
   std::set<HelperId> missing_;
   std::vector<std::string> short_of_copies_;
+  bool is_own_pool_ = false;      // Something ties the folders to it.
+  std::set<std::string> strays_;  // The runs whose votes would be lost otherwise.
   std::vector<RunPlan> plans_;
 };
 

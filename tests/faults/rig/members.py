@@ -103,7 +103,7 @@ class Helper(Process):
                    f"{self.id} to serve")
         assert self.running(), f"{self.id} did not start: {self.log.read_bytes()[-500:]!r}"
         if not self._named:
-            self.id = (self.dir / "id").read_text()
+            self.id = (self.dir / "id").read_text().strip()
 
     def restart(self):
         self.kill()

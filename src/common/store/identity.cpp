@@ -1,0 +1,116 @@
+#include "common/store/identity.hpp"
+
+#include <chrono>
+#include <mutex>
+
+#include "common/store/forwarding_store.hpp"
+#include "common/store/keys.hpp"
+#include "common/store/store_root.hpp"
+
+namespace tp {
+namespace {
+
+struct IdFile {
+  const char* key;
+  std::string id;  // Empty if that file is yet to be made.
+};
+
+Result<IdFile> find_id_file(Store& part) {
+  for (const char* key : {kStoreMarker, kLateStoreId}) {
+    const Result<Buffer> found = part.read_all(key);
+    if (!found && found.error().code != Code::kNotFound) return fail(found.error());
+    if (!found) return IdFile{key, ""};
+    if (!found->text().empty()) return IdFile{key, std::string(found->text().substr(0, kMostStoreIdBytes))};
+  }
+  return fail(Code::kUnavailable, "the store's file {} is empty; restore or delete it", kLateStoreId);
+}
+
+// No request can depend on another key. So the id is read after each call whose answer could let a copy go:
+// a write, a listing, or the word that a file is absent.
+class SameBucket final : public ForwardingStore {
+ public:
+  explicit SameBucket(std::unique_ptr<Store> bucket) : bucket_(std::move(bucket)) {}
+
+  Result<> put(const std::string& key, const Buffers& contents) override {
+    return between_looks([&] { return bucket_->put(key, contents); });
+  }
+  Result<bool> create(const std::string& key, const Buffers& contents) override {
+    return between_looks([&] { return bucket_->create(key, contents); });
+  }
+  Result<bool> create_agreed(const std::string& key, const Buffers& contents) override {
+    return between_looks([&] { return bucket_->create_agreed(key, contents); });
+  }
+  Result<std::optional<Buffer>> agree(const std::string& key, const Buffer& mine) override {
+    return between_looks([&] { return bucket_->agree(key, mine); });
+  }
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override {
+    return between_looks([&] { return bucket_->list(folder); });
+  }
+  Result<> remove(const std::string& key) override {
+    return (is_in_doubt() ? look() : Result<>()).and_then([&] { return bucket_->remove(key); });
+  }
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
+    Result<Buffer> found = bucket_->read(key, offset, size);
+    if (found ? !is_in_doubt() : found.error().code != Code::kNotFound) return found;
+    return look().and_then([&] { return std::move(found); });
+  }
+
+ private:
+  [[nodiscard]] Result<Store*> target() const override { return bucket_.get(); }
+
+  // In a busy store, the look after one call serves as that before the next.
+  template <class Call>
+  std::invoke_result_t<Call> between_looks(const Call& call) {
+    auto answer = (is_in_doubt() ? look() : Result<>()).and_then(call);
+    if (const Result<> after = answer ? look() : Result<>(); !after) return fail(after.error());
+    return answer;
+  }
+
+  bool is_in_doubt() {
+    const std::scoped_lock lock(mutex_);
+    return std::chrono::steady_clock::now() >= trusted_until_;
+  }
+
+  Result<> look() {
+    const Result<IdFile> found = find_id_file(*bucket_);
+    const std::scoped_lock lock(mutex_);
+    trusted_until_ = {};
+    if (!found) return fail(found.error());
+    if (id_.empty()) id_ = found->id;
+    if (id_ != found->id) {
+      return fail(Code::kUnavailable, "cannot reach the store: {}; is its server's volume mounted?",
+                  found->id.empty() ? "the bucket has lost its marker" : "another store has taken its place");
+    }
+    if (!id_.empty()) trusted_until_ = std::chrono::steady_clock::now() + std::chrono::seconds(1);
+    return {};
+  }
+
+  const std::unique_ptr<Store> bucket_;
+  std::mutex mutex_;
+  std::string id_;
+  std::chrono::steady_clock::time_point trusted_until_;
+};
+
+}  // namespace
+
+std::string draw_store_id() { return random_name() + '\n'; }
+
+Result<std::string> read_store_id(Store& part) {
+  return find_id_file(part).map([](const IdFile& file) { return file.id; });
+}
+
+Result<std::string> settle_store_id(Store& part) {
+  return find_id_file(part).and_then([&](const IdFile& file) -> Result<std::string> {
+    if (!file.id.empty()) return file.id;
+    Result<std::string> id =
+        part.create(file.key, {Buffer(draw_store_id())}).and_then([&](bool) { return read_store_id(part); });
+    if (id && id->empty()) return fail(Code::kUnavailable, "the store's file {} has vanished", file.key);
+    return id;
+  });
+}
+
+std::unique_ptr<Store> keeping_identity(std::unique_ptr<Store> bucket) {
+  return std::make_unique<SameBucket>(std::move(bucket));
+}
+
+}  // namespace tp

@@ -1,0 +1,146 @@
+#include "helper/setup/allegiance.hpp"
+
+#include <fmt/ranges.h>
+
+#include "common/base/serial.hpp"
+#include "common/pool/private_file.hpp"
+#include "common/store/identity.hpp"
+#include "common/store/keys.hpp"
+#include "common/store/open.hpp"
+
+namespace tp {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct ServedPool {
+  static constexpr const char* kFile = "pool";
+  std::string id;    // Of its key and prefix.
+  std::string etcd;  // Its endpoints and prefix.
+  MSGPACK_DEFINE(id, etcd)
+};
+
+struct ServedStore {
+  static constexpr const char* kFile = "store";
+  std::string identity;
+  std::string location;
+  std::string folder;  // Where the helper's own was then.
+  MSGPACK_DEFINE(identity, location, folder)
+};
+
+template <class Note>
+Result<std::optional<Note>> read_note(const fs::path& folder) {
+  const Result<std::string> text = read_small_file(folder / Note::kFile);
+  if (!text && text.error().code == Code::kNotFound) return std::nullopt;
+  if (!text) return fail(text.error());
+  Result<Note> note = deserialize<Note>(bytes_of(*text));
+  if (note) return std::move(*note);
+  return fail(Code::kInvalid, "{} is damaged; make sure of the pool file, and then delete it",
+              (folder / Note::kFile).string());
+}
+
+template <class Note>
+Result<> write_note(const fs::path& folder, const Note& note) {
+  const std::string text = serialize(note);
+  if (read_small_file(folder / Note::kFile) == text) return {};
+  return write_private_file(folder / Note::kFile, text);
+}
+
+ServedPool note_of(const PoolFile& pool) {
+  return {derive_pool_id(pool.credentials.key, pool.etcd_prefix),
+          fmt::format("{} and prefix {}", fmt::join(pool.etcd_endpoints, ","), pool.etcd_prefix)};
+}
+
+Result<std::string> join_ids(Store& store, Result<std::string> (*id_of)(Store&)) {
+  std::string ids;
+  for (Store* part : store.parts()) {
+    const Result<std::string> id = id_of(*part);
+    if (!id) return fail(id.error());
+    ids += *id + '|';
+  }
+  return ids;
+}
+
+// As when a local pool's folder is moved or copied.
+bool went_with_folder(const ServedStore& served, const fs::path& folder, const std::string& location) {
+  std::error_code unknown;
+  const fs::path way = fs::weakly_canonical(served.location, unknown).lexically_relative(served.folder);
+  return location.starts_with('/') && !way.empty() &&
+         way == fs::weakly_canonical(location, unknown).lexically_relative(folder);
+}
+
+// Only a new file tells a copy from another way to the same store.
+Result<bool> was_left_behind(const ServedStore& served, Store& store) {
+  const Result<std::unique_ptr<Store>> former = open_store(served.location, StoreAge::kMustExist);
+  if (!former || join_ids(**former, read_store_id) != served.identity) return false;
+  const std::string key = ".probe-" + random_name();
+  const std::vector<Store*> parts = store.parts();
+  for (size_t i = 0; i < parts.size(); ++i) {
+    if (const Result<> left = parts[i]->put(key, {}); !left) return fail(left.error());
+    const Result<Buffer> found = (*former)->parts().at(i)->read_all(key);
+    std::ignore = parts[i]->remove(key);
+    if (!found && found.error().code == Code::kNotFound) return true;
+    if (!found) return fail(found.error());
+  }
+  return false;
+}
+
+}  // namespace
+
+// A pool may get a new key, or another etcd, but is not known again after both at once.
+Result<> check_folders_pool(const fs::path& folder, const PoolFile& pool) {
+  return read_note<ServedPool>(folder).and_then([&](const std::optional<ServedPool>& served) -> Result<> {
+    const ServedPool given = note_of(pool);
+    if (!served || served->id == given.id || served->etcd == given.etcd) return {};
+    return fail(Code::kConflict,
+                "{} may hold saved blocks of another pool, with etcd {}. Use that pool's file until its "
+                "helper has drained",
+                folder.string(), served->etcd);
+  });
+}
+
+Result<> remember_pool(const fs::path& folder, const PoolFile& pool) {
+  return check_folders_pool(folder, pool).and_then([&] { return write_note(folder, note_of(pool)); });
+}
+
+Result<> check_folders_store(const fs::path& folder, const std::string& location, Store& store) {
+  const Result<std::optional<ServedStore>> note = read_note<ServedStore>(folder);
+  if (!note) return fail(note.error());
+  const std::optional<ServedStore>& served = *note;
+  if (!served) return {};
+  const Result<std::string> identity = join_ids(store, read_store_id);
+  if (!identity) return fail(identity.error());
+  const bool is_in_place = location == served->location;
+  if (*identity != served->identity) {
+    return fail(is_in_place ? Code::kUnavailable : Code::kConflict,
+                "{} may hold saved blocks for another store, which was at {}. Its helper needs that one "
+                "until it has drained",
+                folder.string(), served->location);
+  }
+  if (is_in_place || went_with_folder(*served, folder, location)) return {};
+  return was_left_behind(*served, store).and_then([&](bool is_copy) -> Result<> {
+    if (!is_copy) return {};
+    return fail(Code::kConflict,
+                "it is a copy of {}, for which {} may hold saved blocks. Use that store, or move it away if "
+                "the copy has all of it",
+                served->location, folder.string());
+  });
+}
+
+Result<std::string> identify_store(Store& store) { return join_ids(store, settle_store_id); }
+
+Result<> remember_store(const fs::path& folder, const std::string& location, const std::string& identity) {
+  return write_note(folder, ServedStore{identity, location, folder.string()});
+}
+
+Result<> release_folder(const fs::path& folder) {
+  for (const char* file : {ServedPool::kFile, ServedStore::kFile}) {
+    std::error_code error;
+    fs::remove(folder / file, error);
+    if (error)
+      return fail(Code::kUnavailable, "cannot remove {}: {}", (folder / file).string(), error.message());
+  }
+  return {};
+}
+
+}  // namespace tp

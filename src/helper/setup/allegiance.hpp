@@ -1,0 +1,25 @@
+// Whose blocks and votes a helper's folder holds: its pool's and its store's, until it has drained. To any
+// other, its runs would seem to have been removed. These calls block.
+#pragma once
+
+#include "common/pool/pool_file.hpp"
+#include "common/store/store.hpp"
+
+namespace tp {
+
+// kConflict if the folder has served another pool.
+Result<> check_folders_pool(const std::filesystem::path& folder, const PoolFile& pool);
+Result<> remember_pool(const std::filesystem::path& folder, const PoolFile& pool);
+
+// kUnavailable if something else has taken the place of the folder's store. kConflict if `location` is a new
+// one, and has another store, or a copy of one that is still where it was.
+Result<> check_folders_store(const std::filesystem::path& folder, const std::string& location, Store& store);
+// Stands for the ids of all its parts, which get one if need be.
+Result<std::string> identify_store(Store& store);
+Result<> remember_store(const std::filesystem::path& folder, const std::string& location,
+                        const std::string& identity);
+
+// For a folder that holds nothing any more.
+Result<> release_folder(const std::filesystem::path& folder);
+
+}  // namespace tp
