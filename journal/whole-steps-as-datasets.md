@@ -9,9 +9,9 @@ kinds of run, and one layout still serves xarray, Zarr, netCDF and VTK. It keeps
 | An origin that moves | `x_origin` and `x_spacing` along the steps, and no `x` | One grid that covers all steps: a moving window would be nearly all holes, and origins need not differ by whole cells |
 | A field that changes its type | Left out with a warning, unless it is asked for | Refusing the dataset, as for a timeline: one of hundreds of fields would cost all |
 | A `scale_factor` that changes | Refused | The newest attributes, as for others: earlier steps would be wrong |
-| The time axis | An index on `time`, along the dimension `step` | `time` as the dimension: it breaks programs, and times need not rise |
+| The time axis | A coordinate `time`, along the dimension `step` | `time` as the dimension: it breaks programs, and times need not rise |
 
-A second index makes xarray refuse to align datasets whose times differ. So declared runs without `time_units`, which is nearly all that exist, get none.
+A second index [makes xarray refuse to align datasets](bugs/time-index-broke-xarray.md). So `time` has one only during a selection.
 
 ## Levels in VTK
 

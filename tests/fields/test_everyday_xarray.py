@@ -39,3 +39,23 @@ def test_whole_steps_with_times(path, call):
     dates = (np.datetime64("2000-01-01") + steps).astype("datetime64[ns]")
     plain = xarray.DataArray(VALUES, {"step": steps, "x": [0., 1, 2], "time": ("step", dates)}, ("step", "x"))
     xarray.testing.assert_equal(call(xarray.open_dataset(path, engine="tidepool")["u"]), call(plain))
+
+
+@pytest.mark.parametrize("chunks", [None, {}])
+@pytest.mark.parametrize("before", [None, "product", "anomaly", "where", "concat"])
+def test_selecting_by_time(path, before, chunks):
+    u = xarray.open_dataset(path, engine="tidepool", chunks=chunks)["u"]
+    if before:
+        u = CALLS[before](u).sortby("step")
+    xarray.testing.assert_identical(u.sel(time="2000-02"), u[2:3])
+    xarray.testing.assert_identical(u.sel(time=slice("2000-01-15", "2000-02-15"), x=1), u[1:3, 1])
+    xarray.testing.assert_identical(u.sel(time="2000-01-19", method="nearest"), u[1])
+    xarray.testing.assert_equal(u.loc[{"time": "2000-01"}] * u, (u * u)[:2])
+    with pytest.raises(KeyError, match="not all values found"):
+        u.sel(time="2000-01-19")
+
+
+def test_other_arrays_select_as_without_the_backend(path):
+    xarray.open_dataset(path, engine="tidepool")
+    with pytest.raises(KeyError, match="no index found"):
+        xarray.DataArray([1, 2], {"time": ("step", [0, 5])}, "step").sel(time=5)

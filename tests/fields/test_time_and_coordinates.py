@@ -38,9 +38,8 @@ def test_dates_and_auxiliary_coordinates(shared_pool, tmp_path, calendar, second
         assert (list(dataset.data_vars), dataset["time"].values[1]) == (["sst"], second)
         assert_array_equal(dataset["sst"]["lon"], -PLACES)
     assert direct["sst"].dims == ("step", "y", "x")
-    by_time = direct.swap_dims(step="time")
-    xarray.testing.assert_equal(by_time.sel(time=second), direct.sel(step=1))
-    assert list(by_time.sel(time="2000-03")["step"]) == ([2] if calendar == "standard" else [1, 2])
+    xarray.testing.assert_equal(direct.sel(time=second), direct.sel(step=1))
+    assert list(direct.sel(time="2000-03")["step"]) == ([2] if calendar == "standard" else [1, 2])
     assert list(direct["sst"].groupby("time.month").max()["month"]) == [2, 3]
     direct.to_netcdf(tmp_path / "again.nc")
     assert xarray.load_dataset(tmp_path / "again.nc")["time"].values[1] == second
@@ -59,5 +58,4 @@ def test_runs_that_count_time_differently_get_no_dates(shared_pool):
 def test_an_unknown_calendar_leaves_numbers(shared_pool):
     path = write(shared_pool, "mars", {"time_units": "days since 2000-01-01", "calendar": "martian"})
     with pytest.warns(xarray.SerializationWarning, match="stays numbers"):
-        dataset = xarray.open_dataset(path, engine="tidepool")
-    assert dataset.swap_dims(step="time").sel(time=59)["step"] == 1
+        assert xarray.open_dataset(path, engine="tidepool").sel(time=59)["step"] == 1

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
+from ._xarray_times import selectable_by
 from .errors import LeftOutWarning, Unavailable
 from .reading import FieldInfo
 from .reading._indexing import Cells, split_index
@@ -191,16 +192,6 @@ class _Field(xarray.Variable):
         return xarray.Variable(self.dims, self._data, self.attrs, self.encoding).chunk(*args, **options)
 
 
-class _Times(xarray.Variable):
-    """The steps' times stay in memory. They get no index, since xarray cannot align or swap a dimension that
-    has two."""
-
-    __slots__ = ()
-
-    def chunk(self, *args: Any, **options: Any) -> Any:
-        return self.to_base_variable()
-
-
 def _decode(dataset: xarray.Dataset, **options: Any) -> xarray.Dataset:
     """Applies the CF conventions, except to units that only look like a date's."""
     labels = list(dataset.coords)
@@ -333,7 +324,5 @@ class TidepoolBackend(BackendEntrypoint):
         if decode_times is None:
             dataset = _with_dates(dataset, time, layout["time"]["cf_units"], decoding.get("use_cftime"))
         if time in dataset.coords:
-            times = dataset[time].variable
-            dataset = dataset.assign_coords(
-                {time: _Times(times.dims, times.values, times.attrs, times.encoding)})
+            dataset = selectable_by(dataset, time)
         return _prepare_for_netcdf(dataset, layout["names"]["step"])

@@ -1,0 +1,42 @@
+"""Lets `sel` take the steps' times although they have no index.
+
+xarray 2023.01 selects only by an index, yet cannot align or swap a dimension that has two. One index for both
+coordinates does not align with an ordinary one on `step`. So the times get an index for the length of one
+selection. xarray has no hook for that, so its look-up of indexes is wrapped. Other coordinates pass through.
+"""
+
+from collections.abc import Mapping
+from typing import Any
+
+import xarray
+from xarray.core import indexing
+
+_MARK = "tidepool_times"  # In the encoding, which follows a coordinate through xarray but not into files.
+_find_indexes = indexing.group_indexers_by_index
+
+
+class _Times(xarray.Variable):
+    """Stays in memory, as a coordinate with an index does."""
+
+    __slots__ = ()
+
+    def chunk(self, *args: Any, **options: Any) -> Any:
+        return self.to_base_variable()
+
+
+def selectable_by(dataset: xarray.Dataset, name: str) -> xarray.Dataset:
+    times = dataset[name].variable
+    marked = _Times(times.dims, times.values, times.attrs, {**times.encoding, _MARK: True})
+    return dataset.assign_coords({name: marked})
+
+
+def _find_indexes_with_times(obj: Any, indexers: Mapping[Any, Any], *args: Any, **options: Any) -> Any:
+    for name in indexers:
+        if name in obj.coords and name not in obj.xindexes:
+            times = obj.coords[name]
+            if times.ndim == 1 and _MARK in times.encoding:
+                obj = obj.set_xindex(name)
+    return _find_indexes(obj, indexers, *args, **options)
+
+
+indexing.group_indexers_by_index = _find_indexes_with_times
