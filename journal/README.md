@@ -19,6 +19,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [The cost of a small array, and a rank's memory](cost-of-a-small-array.md)
 - [Integers, vectors, static fields and stretched axes](field-kinds.md)
 - [Five axes, booleans, complex values, narrowed doubles and nodal boxes](kinds-of-value.md)
+- [Keeping a nodal box as it was given](nodal-boxes-as-given.md)
 - [Counting a shared node once](shared-nodes-counted-once.md)
 - [Failing a compiled program that lost a block](exit-status.md)
 - [Default runs, and telling a writer that nothing will be published](telling-writers.md). **Partly superseded** by [seats-and-facts](seats-and-facts.md): judging a gap.
