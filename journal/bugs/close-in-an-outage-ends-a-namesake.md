@@ -10,3 +10,5 @@ so its step can never be completed.
 It is what is left of [an earlier bug](close-ended-a-namesake.md).
 
 **Not fixed.**
+
+**Test.** `test_close_spares_an_archived_namesake_while_the_store_is_down` in `tests/open_bugs/test_moved_runs.py` is expected to fail.

@@ -10,3 +10,5 @@ Under another name the second copy works.
 The spin-up's own chain has reached the number at which the first copy was opened, so it passes for that copy, although its link of that number has another id.
 
 **Not fixed.**
+
+**Test.** `test_a_longer_copy_does_not_join_a_removed_one` in `tests/open_bugs/test_moved_runs.py` is expected to fail.

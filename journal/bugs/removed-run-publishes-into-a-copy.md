@@ -10,3 +10,6 @@ steps 2 to 4 with other values. Step 2 stays IN_DOUBT and step 3 gets `Conflict`
 `RunFolder::check` goes by the uid, which a copy shares, so packs, `bring_back` and manifests go into the copy.
 
 **Not fixed.**
+
+**Test.** `test_a_removed_run_publishes_nothing_into_a_fresh_copy` in `tests/open_bugs/test_moved_runs.py` is expected to fail.
+It saves step 3 and replaces the folder while the store is away, so that timing plays no part, and ends when that step appears.
