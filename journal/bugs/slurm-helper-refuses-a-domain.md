@@ -4,8 +4,8 @@
 
 **How it shows.** The job ends at once with "At Most 1 required but received 2", so its helper cannot be put in a rack.
 
-**Cause.** `examples/slurm/helper.sh` always gives a `--domain` of its own.
+**Cause.** `examples/slurm/helper.sh` always gave a `--domain` of its own.
 
-**Not fixed.** No fix has been tried.
+**Fix.** The script gives none.
 
-**Test.** `test_a_helper_under_slurm_takes_a_domain` in `tests/open_bugs/test_setting_up.py` is expected to fail.
+**Test.** `test_a_helper_under_slurm_takes_a_domain` in `tests/examples/test_slurm_domain.py`, which failed without the fix.

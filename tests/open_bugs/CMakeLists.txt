@@ -1,5 +1,3 @@
-foreach(preloaded failing_accounts nfs_client)
-  add_library(${preloaded} MODULE ${preloaded}.c)
-  target_link_libraries(${preloaded} PRIVATE ${CMAKE_DL_LIBS})
-  set_target_properties(${preloaded} PROPERTIES C_VISIBILITY_PRESET default)
-endforeach()
+add_library(failing_accounts MODULE failing_accounts.c)
+target_link_libraries(failing_accounts PRIVATE ${CMAKE_DL_LIBS})
+set_target_properties(failing_accounts PROPERTIES C_VISIBILITY_PRESET default)

@@ -9,7 +9,7 @@ import tomllib
 from open_bugs.expecting import expect, expect_soon, open_bug
 from support import slurm
 from support.build import ROOT, run_program, run_tidepool
-from support.processes import wait_until
+from support.processes import free_port, is_stopped, wait_until
 
 HELPER_JOB = ROOT / "examples/slurm/helper.sh"
 
@@ -48,6 +48,29 @@ def test_up_starts_without_a_plugin_folder_that_has_gone_or_names_it(make_pool, 
     pool.kill()
     done = pool.run("up", check=False)
     expect(done.returncode == 0 or str(plugins) in done.stderr, done.stderr)
+
+
+@open_bug("nothing checks whose the prefix is")
+def test_a_second_pool_stays_out_of_a_prefix_of_etcd_that_is_in_use(cluster, make_pool):
+    second, address = make_pool(0), f"127.0.0.1:{free_port()}"
+    made = second.run("init", "--etcd", cluster.etcd.url, "--store", second.store, "--seeds", address,
+                      "--etcd-prefix", cluster.settings()["etcd"]["prefix"], check=False)
+    expect(made.returncode != 0, "`init` has taken the prefix of a running pool")
+    assert "prefix" in made.stderr
+
+
+@open_bug("the copy's etcd lists the first pool's helpers, which have another store")
+def test_a_copy_of_a_running_pool_starts_with_its_own_store(make_pool):
+    first, copy = make_pool(), make_pool(0)
+    pids = first.pids()
+    for pid in pids:  # As a snapshot of the file system would see it.
+        os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all(map(is_stopped, pids)), what="the pool to pause")
+    run_program("cp", "-a", first.dir, copy.dir)
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    started = copy.run("up", "--timeout", 15, check=False)
+    expect(started.returncode == 0, started.stderr)
 
 
 @open_bug("it needs a temporary folder")
@@ -104,16 +127,6 @@ def test_etcd_can_be_started_while_a_helpers_unit_is_stopping(cluster):
 def active_helpers(cluster):
     status = json.loads(cluster.shell("tidepool status pool --json --brief").stdout)
     return [helper for helper in status["helpers"] if helper["state"] == "active"]
-
-
-@open_bug("the script gives a --domain of its own")
-def test_a_helper_under_slurm_takes_a_domain():
-    with slurm.cluster() as cluster:
-        cluster.shell("mkdir disk; tidepool up pool --helpers 3")
-        cluster.shell(f"sbatch -o job.out {HELPER_JOB} $PWD/pool $PWD/disk --domain rack7")
-        wait_until(lambda: len(active_helpers(cluster)) == 4 or not cluster.jobs(), 60, "the job")
-        expect("rack7" in [helper["domain"] for helper in active_helpers(cluster)],
-               (cluster.folder / "job.out").read_text())
 
 
 @open_bug("helpers that are no jobs are chosen, and the hook passes over them")

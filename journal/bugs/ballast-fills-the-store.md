@@ -1,0 +1,13 @@
+# Ballast fills an empty store
+
+**Found by** the tester of the data path.
+
+**How it shows.** One of two writers is 100 small steps ahead, and then puts 60 MiB. Helpers want 18 GB of ballast for that, and fill the
+store. The staging space fills, and all runs are BUSY until the slow writer catches up.
+
+**Cause.** By reading: `helper/hold/room_rule.cpp` takes every step between to be as large as this one, and has no bound of two steps for
+whole steps.
+
+**Not fixed.** No fix has been tried.
+
+**Test.** `test_ballast_is_at_most_three_times_what_a_writer_has_stored_ahead` in `tests/open_bugs/test_room.py` is expected to fail.

@@ -1,0 +1,14 @@
+# An upgrade hides the runs that have unpublished blocks
+
+**Found by** the tester of the operator's tools.
+
+**How it shows.** A pool of release 0.2.0 is stopped while a step lacks a block, and upgraded as the manual says. `status` then lists no run
+and says Healthy. Only `status --simulation NAME` shows it.
+
+**Cause.** By reading: listings go by notes that, for a run that an earlier release parked, only `migrate` writes
+(`helper/ledger/left_runs.cpp`).
+
+**Not fixed.** No fix has been tried.
+
+**Test.** `test_status_lists_the_unpublished_runs_of_a_stopped_pool_that_was_upgraded` in `tests/open_bugs/test_recovery.py` is expected to
+fail.

@@ -1,0 +1,145 @@
+"""One faulty helper, store or etcd holds up work that the pool could do."""
+
+import errno
+import signal
+import subprocess
+import sys
+import time
+
+import numpy as np
+
+import tidepool
+from faults.rig.shim import Call
+from open_bugs.expecting import BugShown, expect, expect_soon, open_bug
+from open_bugs.loads import KIB, MIB, Noise, steps_of, write_step
+from support.bucket import serve_bucket
+from support.etcd import set_space_alarm
+from support.processes import wait_until
+from support.writing import paused, published
+from usage.users import bytes_in
+
+SEND_AGAIN = """
+import os, signal, sys, tidepool
+signal.signal(signal.SIGINT, lambda *_: os._exit(0))
+sim = tidepool.connect(sys.argv[1], uplink="private", open_timeout=120).open("jet", writer=0, writers=1)
+for number in range(3):
+    with sim.step(number) as step:
+        step.put("x", number)
+sim.flush()
+input("saved\\n")
+print("again", flush=True)
+with sim.step(1) as step:
+    step.put("x", 1)
+sim.flush()
+"""
+
+
+def lose_store(site, helper):
+    helper.shim.set(Call.ANY_FILE | Call.STAT, site.store, error=errno.EIO)
+
+
+@open_bug("nobody tells it that its records were rebuilt and stored")
+def test_a_helper_with_stripes_on_a_failed_disk_drains(make_site, connect):
+    site, steps, blocks = make_site(5), 24, 25  # Each helper holds more than its cache does.
+    run = Noise(connect(site.file), blocks, MIB)
+    for step in range(steps):
+        run.save(step, range(1, blocks))
+    victim = max({*site.running()} - {*site.ledger_members("jet")}, key=lambda helper: bytes_in(helper.dir))
+    victim.shim.set(Call.READ | Call.WRITE | Call.SYNC, ".seg", error=errno.EIO)
+    for step in range(steps):
+        run.save(step)
+    victim.signal(signal.SIGTERM)
+    expect_soon(lambda: not victim.running(), 20, "the drain")
+    victim.await_drained()
+
+
+@open_bug("only the oldest helper hands out upkeep")
+def test_steps_expire_while_the_oldest_helper_lacks_the_store(make_site, connect):
+    site = make_site(4)
+    sim = connect(site.file).open("jet", writer=0, writers=1)
+    for number in range(3):
+        write_step(sim, number)
+    sim.finish(2, 60)
+    wait_until(tidepool.results(site.store)["jet"].closed, 60, "the run to close")
+    lose_store(site, site.running()[0])
+    site.run("expire", "jet", "--keep-last", 1)
+    expect_soon(lambda: steps_of(site) == [2], 15, "two steps to expire")
+
+
+@open_bug("a window is given up when one helper has failed a share three times")
+def test_a_large_window_is_published_while_one_helper_lacks_the_store(make_site, connect):
+    site, boxes, box = make_site(3), 64, np.zeros((128, 128, 128), "float32")
+    sim = connect(site.file).open("jet", writer=0, writers=1)
+    for number in range(4):
+        if number == 3:
+            published(site, "jet", 2)
+            lose_store(site, site.running()[-1])
+        with sim.step(number) as step:
+            for index in range(boxes):
+                step.put("u", box, start=(128 * index, 0, 0), shape=(128 * boxes, 128, 128), abs_error=1e-3,
+                         mean_over=4, variance_over=4)
+        sim.flush(timeout=120)
+    published(site, "jet", 3)
+    expect_soon(lambda: steps_of(site, "jet.over4"), 20, "the window")
+
+
+@open_bug("after a move, only the store has the number of a writer's last step")
+def test_a_live_run_of_whole_steps_opens_without_the_store_after_its_ledger_has_moved(make_site, connect):
+    site = make_site(6)
+    write_step(connect(site.file).open("jet", writer=0, writers=1), 0)
+    published(site, "jet", 0)
+    wait_until(lambda: site.status()["simulations"][0]["published"], what="the ledger to hear of it")
+    site.drain(site.ledger_members("jet"))
+    for helper in site.running():
+        lose_store(site, helper)
+    try:
+        sim = connect(site.file, open_timeout=10).open("jet", writer=0, writers=1)
+    except tidepool.Unavailable as error:
+        raise BugShown(error) from error
+    write_step(sim, 1)
+
+
+@open_bug("looking through the steps' packs does not count as headway")
+def test_down_outlasts_many_unpublished_steps_in_a_slow_bucket(make_pool, connect, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", bucket.location)
+        run = Noise(connect(pool.file), 2, 4)
+        for step in range(200):
+            run.put(step)
+        run.sim.flush(timeout=60)
+        pool.down()
+        pool.up()
+        Noise(connect(pool.file), 2, 4).save(0)
+        bucket.before_answer = lambda *_: time.sleep(0.05)
+        done = pool.run("down", "--timeout", 5, check=False)
+        pool.kill()
+        expect(done.returncode == 0, done.stderr)
+
+
+@open_bug("it waits in one call to the library")
+def test_beginning_a_step_again_answers_ctrl_c_while_the_pool_is_silent(make_pool):
+    pool = make_pool()
+    with subprocess.Popen([sys.executable, "-c", SEND_AGAIN, pool.file], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+        try:
+            assert job.stdout.readline() == "saved\n"
+            with paused(pool):
+                print(file=job.stdin, flush=True)
+                assert job.stdout.readline() == "again\n"
+                time.sleep(2)
+                job.send_signal(signal.SIGINT)
+                expect_soon(lambda: job.poll() is not None, 5, "the job to end")
+            assert job.returncode == 0
+        finally:
+            job.kill()
+
+
+@open_bug("a helper that can get no lease counts as silent")
+def test_new_connections_send_after_a_full_etcd_has_let_the_leases_lapse(cluster, connect):
+    Noise(connect(cluster.file), 1, KIB).save(0)
+    set_space_alarm(cluster.etcd.call, True)
+    for lease in cluster.etcd.call("lease/leases", {})["leases"]:  # As a stall of over 5 s does.
+        cluster.etcd.call("lease/revoke", lease)
+    time.sleep(4)
+    run = Noise(connect(cluster.file), 1, KIB)
+    expect(not run.is_refused(1, 0, "known to be active", 5), tidepool.last_error())
