@@ -1,5 +1,7 @@
 #include "common/store/identity.hpp"
 
+#include <array>
+#include <atomic>
 #include <chrono>
 #include <mutex>
 
@@ -25,42 +27,61 @@ Result<IdFile> find_id_file(Store& part) {
   return fail(Code::kUnavailable, "the store's file {} is empty; restore or delete it", kLateStoreId);
 }
 
-// No request can depend on another key. So the id is read after each call whose answer could let a copy go:
-// a write, a listing, or the word that a file is absent.
+// Whether an answer about this key can let a record or a vote go.
+bool has_saved_data(std::string_view key) {
+  return std::ranges::any_of(
+      std::array{"/steps/", "/manifests/", "/ledgers/", "/epochs/"},
+      [key](const char* folder) { return key.find(folder) != std::string_view::npos; });
+}
+
+// No request can depend on another key. So the id is read after each answer that could let a copy go: about
+// saved data, or that a declaration is absent. Other calls do not wait for a look, but have one beside them
+// if the last is old.
 class SameBucket final : public ForwardingStore {
  public:
   explicit SameBucket(std::unique_ptr<Store> bucket) : bucket_(std::move(bucket)) {}
 
   Result<> put(const std::string& key, const Buffers& contents) override {
-    return between_looks([&] { return bucket_->put(key, contents); });
+    return with_looks(key, [&] { return bucket_->put(key, contents); });
   }
   Result<bool> create(const std::string& key, const Buffers& contents) override {
-    return between_looks([&] { return bucket_->create(key, contents); });
+    return with_looks(key, [&] { return bucket_->create(key, contents); });
   }
   Result<bool> create_agreed(const std::string& key, const Buffers& contents) override {
-    return between_looks([&] { return bucket_->create_agreed(key, contents); });
+    return with_looks(key, [&] { return bucket_->create_agreed(key, contents); });
   }
   Result<std::optional<Buffer>> agree(const std::string& key, const Buffer& mine) override {
-    return between_looks([&] { return bucket_->agree(key, mine); });
+    return with_looks(key, [&] { return bucket_->agree(key, mine); });
   }
   Result<std::vector<StoreEntry>> list(const std::string& folder) override {
-    return between_looks([&] { return bucket_->list(folder); });
+    return with_looks(folder + '/', [&] { return bucket_->list(folder); });
   }
   Result<> remove(const std::string& key) override {
     return (is_in_doubt() ? look() : Result<>()).and_then([&] { return bucket_->remove(key); });
   }
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
-    Result<Buffer> found = bucket_->read(key, offset, size);
-    if (found ? !is_in_doubt() : found.error().code != Code::kNotFound) return found;
+    Result<Buffer> found = beside_a_look([&] { return bucket_->read(key, offset, size); });
+    const bool is_absent = !found && found.error().code == Code::kNotFound;
+    if (!is_absent || !(has_saved_data(key) || key.ends_with("/declaration"))) return found;
     return look().and_then([&] { return std::move(found); });
   }
 
  private:
   [[nodiscard]] Result<Store*> target() const override { return bucket_.get(); }
 
+  template <class Call>
+  std::invoke_result_t<Call> beside_a_look(const Call& call) {
+    if (has_failed_) return look().and_then(call);
+    if (!is_in_doubt()) return call();
+    std::future<Result<>> looking = std::async(kOnAThreadIfAny, [this] { return look(); });
+    auto answer = call();
+    return looking.get().and_then([&] { return std::move(answer); });
+  }
+
   // In a busy store, the look after one call serves as that before the next.
   template <class Call>
-  std::invoke_result_t<Call> between_looks(const Call& call) {
+  std::invoke_result_t<Call> with_looks(const std::string& key, const Call& call) {
+    if (!has_saved_data(key)) return beside_a_look(call);
     auto answer = (is_in_doubt() ? look() : Result<>()).and_then(call);
     if (const Result<> after = answer ? look() : Result<>(); !after) return fail(after.error());
     return answer;
@@ -75,12 +96,14 @@ class SameBucket final : public ForwardingStore {
     const Result<IdFile> found = find_id_file(*bucket_);
     const std::scoped_lock lock(mutex_);
     trusted_until_ = {};
+    has_failed_ = true;
     if (!found) return fail(found.error());
     if (id_.empty()) id_ = found->id;
     if (id_ != found->id) {
       return fail(Code::kUnavailable, "cannot reach the store: {}; is its server's volume mounted?",
                   found->id.empty() ? "the bucket has lost its marker" : "another store has taken its place");
     }
+    has_failed_ = false;
     if (!id_.empty()) trusted_until_ = std::chrono::steady_clock::now() + std::chrono::seconds(1);
     return {};
   }
@@ -88,6 +111,7 @@ class SameBucket final : public ForwardingStore {
   const std::unique_ptr<Store> bucket_;
   std::mutex mutex_;
   std::string id_;
+  std::atomic<bool> has_failed_ = false;  // The last look.
   std::chrono::steady_clock::time_point trusted_until_;
 };
 
