@@ -1,5 +1,6 @@
 #include "common/store/identity.hpp"
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <chrono>
