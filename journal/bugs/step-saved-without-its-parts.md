@@ -8,6 +8,8 @@
 While a helper or the store cannot be asked, the step is BUSY. Once all have twice said that they lack a part, the step fails as corrupt, and can be written again.
 A helper now remembers a stripe that it gave up for as long as the run is in the pool, where it was a minute, since it would otherwise vouch for that stripe's records.
 
+A seed of `--whole` then showed two faults of that search. It waited for ever for a helper that had been forgotten, and it did not rebuild a part from a stripe in the store. Both are mended.
+
 **Not chosen.** Keeping the parts in the writer until the step is saved, since a step may be larger than its buffer.
 
 **Tests.** `tests/faults/test_lost_parts.py`. In the simulation, `error_is_true` allows that error only for a part whose copies were all destroyed.

@@ -23,7 +23,8 @@ size_t ask_what_is_held(Node& node, const ListHeld& question, const Inbox<Helper
   for (const auto& [id, entry] : node.directory.helpers()) {
     const Identity& helper = entry.identity;
     if (if_up(node.directory, helper.incarnation) == nullptr) {
-      listings.push({helper, std::nullopt});
+      const ListHeld::Reply nothing(question.steps.size());
+      listings.push({helper, entry.state == HelperState::kLost ? std::optional(nothing) : std::nullopt});
       continue;
     }
     const LinkId link = node.peers.link(helper.address);

@@ -19,7 +19,7 @@ struct ListHeld {
 
 struct HelpersListing {
   Identity helper;
-  std::optional<ListHeld::Reply> held;  // Nothing if it is away or has failed.
+  std::optional<ListHeld::Reply> held;  // Nothing if it has failed, or is away and not forgotten.
 };
 
 // Gives the number of listings that will come: one for each helper that is listed.

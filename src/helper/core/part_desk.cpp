@@ -1,12 +1,30 @@
 #include "helper/core/part_desk.hpp"
 
 #include "common/async/heartbeat.hpp"
+#include "common/format/layout.hpp"
 #include "common/protocol/tuning.hpp"
 #include "helper/core/block_search.hpp"
 #include "helper/hold/vouching.hpp"
 #include "helper/node/catch_up.hpp"
 
 namespace tp {
+namespace {
+
+// From the stripes that their holders have left there.
+Result<> rebuild_from_stripes(Store& store, const StepName& step, const std::set<RecordKey>& parts,
+                              const std::string& prefix) {
+  const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(step.run, step.step));
+  if (!files) return fail(files.error());
+  for (size_t count = 0; const StoreEntry& file : *files) {
+    if (!file.is_file_ending(layout::kStripeSuffix)) continue;
+    const std::string pack = fmt::format("{}{}{}", prefix, ++count, layout::kPackSuffix);
+    if (const Result<bool> done = rebuild_in_store(store, step, file.name, parts, pack); !done)
+      return fail(done.error());
+  }
+  return {};
+}
+
+}  // namespace
 
 class PartDesk::Search {
  public:
@@ -21,6 +39,11 @@ class PartDesk::Search {
     if (!sought_.empty()) co_await look_everywhere();
     if (sought_.empty()) co_return found_;
     Result<> is_complete = co_await catch_up_with_etcd(node_);
+    const std::string prefix =
+        fmt::format("{}{:016x}", prefix_of(node_.self.incarnation), node_.loop.random());
+    const SoughtBlocks blocks = sought_blocks();
+    if (is_complete)
+      is_complete = co_await node_.in_store(Lane::kBulk, rebuild_from_stripes, step_, blocks.keys, prefix);
     if (is_complete) is_complete = co_await look_everywhere();
     if (!is_complete) {
       co_return fail(Code::kUnavailable, "an earlier part of the step is out of reach: {}",
@@ -63,12 +86,17 @@ class PartDesk::Search {
     co_return sought_.empty() ? Result<>() : is_complete;
   }
 
-  Task<> look_in_store(Inbox<Result<>> outcomes) {
+  [[nodiscard]] SoughtBlocks sought_blocks() const {
     SoughtBlocks blocks;
     for (const auto& [key, holders] : sought_) {
       blocks.keys.insert(key);
       blocks.holders.insert(holders.begin(), holders.end());
     }
+    return blocks;
+  }
+
+  Task<> look_in_store(Inbox<Result<>> outcomes) {
+    const SoughtBlocks blocks = sought_blocks();
     const PacksRead nothing;
     const PacksRead read =
         co_await node_.in_store(Lane::kControl, read_further_packs, step_, blocks, nothing, SIZE_MAX);
