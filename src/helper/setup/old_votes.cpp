@@ -10,18 +10,20 @@ namespace fs = std::filesystem;
 
 Result<OldSegments> find_old_segments(const fs::path& helper) {
   OldSegments found;
-  if (std::error_code absent; !fs::exists(helper / "votes", absent)) return found;
+  if (std::error_code error; !fs::exists(helper / "votes", error) && !error) return found;
   Result<disk::SegmentFolder> folder = disk::SegmentFolder::open(helper / "votes");
   const Result<std::vector<disk::Salt>> segments = folder.and_then(&disk::SegmentFolder::list);
   if (!segments) return fail(segments.error());
   for (const disk::Salt segment : *segments) {
     const Result<disk::SegmentFolder::Recovered> recovered = folder->recover(segment);
     if (!recovered) return fail(recovered.error());
+    if (recovered->unreadable_pages > 0)
+      found.whole = folder->failure("read", segment, std::make_error_code(std::errc::io_error));
     if (recovered->entries.empty()) continue;
     const Result<Buffer> first = folder->read({recovered->entries.front(), segment});
     if (!first) return fail(first.error());
-    if (!envelope_size(FileKind::kLedgerEntry, first->span())) continue;
-    for (const disk::FoundEntry& entry : recovered->entries) found.entries.push_back({entry, segment});
+    auto& places = envelope_size(FileKind::kLedgerEntry, first->span()) ? found.entries : found.new_entries;
+    for (const disk::FoundEntry& entry : recovered->entries) places.push_back({entry, segment});
   }
   std::ranges::sort(found.entries, {},
                     [](const disk::Place& at) { return std::pair(at.generation, at.offset); });

@@ -13,6 +13,8 @@ namespace tp {
 struct OldSegments {
   std::optional<disk::SegmentFolder> folder;
   std::vector<disk::Place> entries;  // In the order in which they were written.
+  std::vector<disk::Place> new_entries;
+  Result<> whole;  // Fails if pages could not be read, so that either list may lack entries.
 };
 
 Result<OldSegments> find_old_segments(const std::filesystem::path& helper);

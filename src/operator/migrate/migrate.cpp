@@ -27,8 +27,8 @@ std::vector<Identity> choose_heirs(const Request& request, const OldEtcd& etcd, 
   return members;
 }
 
-// The same in each attempt, so that the journals of one that was cut short agree with the next.
 Epoch first_epoch_of(const Request& request, const OldEtcd& etcd, const RunPlan& plan) {
+  if (plan.linked) return *plan.linked;
   const Finding& finding = plan.finding;
   const uint64_t number = finding.generation + 1;
   Epoch epoch{.number = number,
@@ -44,7 +44,7 @@ Epoch first_epoch_of(const Request& request, const OldEtcd& etcd, const RunPlan&
     epoch.kind = plan.is_closing ? EpochKind::kClosing : EpochKind::kOpen;
     epoch.snapshot = finding.snapshot;
   }
-  epoch.id = ConfigId{checksum(bytes_of(serialize(std::tie(plan.run, epoch)))) | 1U};
+  epoch.id = id_of_first(plan.run, epoch, finding.ledger);
   return epoch;
 }
 
@@ -73,7 +73,9 @@ void add_entries(std::vector<Buffers>& entries, const RunInfo& run, const Epoch&
 
 Result<> install(const Request& request, const OldEtcd& etcd, const std::vector<RunPlan>& plans) {
   std::map<HelperId, std::vector<Buffers>> journals;
+  std::set<RunId> unlinked;
   for (const RunPlan& plan : plans) {
+    if (plan.info && !plan.linked) unlinked.insert(plan.run);
     if (!plan.info || plan.finding.kind != Finding::Kind::kLive) continue;
     const Epoch epoch = first_epoch_of(request, etcd, plan);
     for (const Identity& member : epoch.members)
@@ -81,15 +83,16 @@ Result<> install(const Request& request, const OldEtcd& etcd, const std::vector<
   }
   for (const HelperFolder& folder : request.folders) {
     if (Result<> fenced = write_helper_id(folder.path, folder.id); !fenced) return fenced;
-    auto entries = journals.extract(folder.id);
-    if (Result<> done = entries ? append_votes(folder.path, std::move(entries.mapped())) : Result<>(); !done)
+    if (folder.is_drained) continue;
+    if (Result<> done = write_votes(folder.path, std::move(journals[folder.id]), unlinked); !done)
       return done;
   }
   return {};
 }
 
-// The link comes last: a repeat leaves a run that has one alone.
+// The link comes last: a repeat writes nothing to the store for a run that has one.
 Result<> record(Store& store, const Request& request, const OldEtcd& etcd, const RunPlan& plan) {
+  if (plan.linked) return {};
   LedgerSnapshot snapshot = to_snapshot(plan.finding.ledger);
   snapshot.pool = request.name;
   if (!plan.info) return put_aside(store, plan.run, plan.sequence, {plan.finding.generation + 1, snapshot});
@@ -113,17 +116,18 @@ Result<> record(Store& store, const Request& request, const OldEtcd& etcd, const
       .and_then([&] { return record_epoch(store, plan.run, epoch); });
 }
 
-Result<OldCopies> read_folders(const std::vector<HelperFolder>& folders) {
-  OldCopies copies;
+Result<FolderContents> read_folders(const std::vector<HelperFolder>& folders) {
+  FolderContents contents;
   for (const HelperFolder& folder : folders) {
     if (std::ranges::count(folders, folder.id, &HelperFolder::id) > 1)
       return fail(Code::kInvalid, "two of the folders are those of helper {}", folder.id);
     if (folder.is_drained) continue;
-    const Result<std::vector<OldPart>> parts = read_old_votes(folder.path);
-    if (!parts) return fail(parts.error());
-    add_copies(copies, folder.id, *parts);
+    const Result<FolderVotes> votes = read_votes(folder.path);
+    if (!votes) return fail(votes.error());
+    add_copies(contents.copies, folder.id, votes->old);
+    contents.epochs[folder.id] = votes->epochs;
   }
-  return copies;
+  return contents;
 }
 
 std::string describe(const RunPlan& plan) {
@@ -158,11 +162,13 @@ Result<std::vector<std::string>> migrate(const Request& request) {
     });
     if (!fits) return fail(fits.error());
   }
+  if (const Result<> stopped = check_no_helper_runs(request.pool); !stopped) return fail(stopped.error());
   const Result<OldEtcd> etcd = read_old_etcd(request.pool);
   if (!etcd) return fail(etcd.error());
-  const Result<std::vector<RunPlan>> plans = read_folders(request.folders).and_then([&](OldCopies copies) {
-    return plan_migration(**store, request, *etcd, std::move(copies));
-  });
+  const Result<std::vector<RunPlan>> plans =
+      read_folders(request.folders).and_then([&](FolderContents contents) {
+        return plan_migration(**store, request, *etcd, std::move(contents));
+      });
   if (!plans) return fail(plans.error());
   if (const Result<> installed = install(request, *etcd, *plans); !installed) return fail(installed.error());
   std::vector<std::string> lines;

@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::string_view kOldRuns = "pool/runs/";
 constexpr Duration kEtcdPatience = 30s;
+// Several leases long, since an etcd that starts gives each its full time again.
+constexpr Duration kLeasePatience = 20s;
 
 void take_in(OldEtcd& found, const KvChange& change) {
   const ByteSpan value = change.value ? bytes_of(*change.value) : ByteSpan();
@@ -31,27 +33,55 @@ void take_in(OldEtcd& found, const KvChange& change) {
   }
 }
 
-}  // namespace
-
-Result<OldEtcd> read_old_etcd(const PoolFile& pool) {
-  if (const Result<> up = check_etcd(pool); !up) return fail(up.error());
+// Until `is_done` says so, or the time is up.
+Result<> watch_etcd(const PoolFile& pool, Duration patience,
+                    const std::function<bool(const KvUpdate&)>& is_done) {
+  if (Result<> up = check_etcd(pool); !up) return up;
   const std::unique_ptr<EventLoop> loop = EventLoop::create();
   const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
-  Result<OldEtcd> found = fail(Code::kUnavailable, "cannot read etcd: it does not answer");
+  Result<> answered = fail(Code::kUnavailable, "cannot read etcd: it does not answer");
   kv->watch(std::string(keys::kWatched), [&](const KvUpdate& update) {
-    if (!update.reset) return;
-    found = OldEtcd();
-    for (const KvChange& change : update.changes) take_in(*found, change);
-    loop->stop();
+    if (update.reset) answered = {};
+    if (answered && is_done(update)) loop->stop();
   });
-  const auto give_up = [](EventLoop& waiting) -> Task<> {
-    co_await sleep(waiting, kEtcdPatience);
+  const auto give_up = [](EventLoop& waiting, Duration time) -> Task<> {
+    co_await sleep(waiting, time);
     waiting.stop();
   };
   Scope scope;
-  scope.spawn(give_up(*loop));
+  scope.spawn(give_up(*loop, patience));
   loop->run();
-  return found;
+  return answered;
+}
+
+}  // namespace
+
+Result<OldEtcd> read_old_etcd(const PoolFile& pool) {
+  OldEtcd found;
+  const auto take = [&](const KvUpdate& update) {
+    if (!update.reset) return true;
+    found = OldEtcd();
+    for (const KvChange& change : update.changes) take_in(found, change);
+    return true;
+  };
+  return watch_etcd(pool, kEtcdPatience, take).map([&] { return std::move(found); });
+}
+
+Result<> check_no_helper_runs(const PoolFile& pool) {
+  std::set<std::string> leases;
+  const auto follow = [&](const KvUpdate& update) {
+    if (update.reset) leases.clear();
+    for (const KvChange& change : update.changes) {
+      if (change.value && change.key.starts_with(keys::kAlive)) leases.insert(change.key);
+      if (!change.value) leases.erase(change.key);
+    }
+    return leases.empty();
+  };
+  if (Result<> watched = watch_etcd(pool, kLeasePatience, follow); !watched || leases.empty()) return watched;
+  return fail(Code::kConflict,
+              "etcd shows {} of the pool's helpers running; stop every helper first. Even on copies of their "
+              "folders, `migrate` changes the store and etcd",
+              leases.size());
 }
 
 Result<> clear_old_etcd(const PoolFile& pool, const OldEtcd& found) {

@@ -17,6 +17,8 @@ struct OldEtcd {
 };
 
 Result<OldEtcd> read_old_etcd(const PoolFile& pool);
+// Waits for the leases of dead helpers to end. kConflict if a helper keeps its own.
+Result<> check_no_helper_runs(const PoolFile& pool);
 // Removes the entries of those runs, which this release ignores.
 Result<> clear_old_etcd(const PoolFile& pool, const OldEtcd& found);
 

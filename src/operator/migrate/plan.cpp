@@ -10,8 +10,9 @@ namespace {
 
 class Planner {
  public:
-  Planner(Store& store, const Request& request, const OldEtcd& etcd)
-      : store_(store), request_(request), etcd_(etcd), missing_(etcd.helpers) {}
+  Planner(Store& store, const Request& request, const OldEtcd& etcd,
+          std::map<HelperId, std::set<ConfigId>> epochs)
+      : store_(store), request_(request), etcd_(etcd), epochs_(std::move(epochs)), missing_(etcd.helpers) {}
 
   // `name` has the uid that those releases' traces get. `copies` are those of every run of that name.
   Result<> add(const RunId& name, std::vector<OldCopy> copies) {
@@ -96,7 +97,9 @@ class Planner {
           });
       if (!first && !is_damage(first.error())) return fail(first.error());
       note_keeper(id, traces.copies, first && first->pool.id == request_.name.id);
-      return check_none_was_left_out(id, traces.copies);
+      if (Result<> all = check_none_was_left_out(id, traces.copies); !all) return all;
+      const bool is_only_in_journals = first && links->size() == 1 && !first->parked();
+      return is_only_in_journals ? add_linked(info, std::move(traces), *first) : Result<>();
     }
     const Result<bool> closed = has_file(store_, layout::closed(id));
     if (!closed || *closed) return closed.map([](bool /*closed*/) {});
@@ -113,6 +116,31 @@ class Planner {
     const bool is_closing = entry && entry->closed && entry->ledger.generation + 1 >= finding->generation;
     plans_.push_back({id, info, info.sequence, std::move(*finding), is_closing});
     return {};
+  }
+
+  // The attempt that wrote the link may have worked on other copies of the folders.
+  Result<> add_linked(const RunInfo& info, Traces traces, const Epoch& epoch) {
+    const RunId& id = info.declaration.id;
+    if (traces.copies.empty()) return {};
+    const Result<std::optional<std::set<HelperId>>> sources = read_sources(store_, id);
+    if (!sources || !*sources) return sources.map([](const auto& /*none*/) {});
+    Result<StoreTraces> stored = read_store_traces(store_, info, request_.name);
+    if (!stored) return fail(stored.error());
+    traces.store = std::move(*stored);
+    if (Result<Finding> finding = weigh(traces);
+        finding && id_of_first(id, epoch, finding->ledger) == epoch.id) {
+      finding->kind = Finding::Kind::kLive;
+      for (const Identity& member : epoch.members) missing_.insert(member.id);
+      plans_.push_back({id, info, info.sequence, std::move(*finding), epoch.closed(), epoch});
+      return {};
+    }
+    const auto holders = std::ranges::count_if(
+        epoch.members, [&](const Identity& member) { return epochs_[member.id].contains(epoch.id); });
+    if (std::cmp_greater_equal(holders, epoch.quorum())) return {};
+    return fail(Code::kConflict,
+                "{} was migrated before, and these folders lack the result. Give those that have it. If they "
+                "are lost, delete {} in the store, and migrate again",
+                to_string(id), layout::epoch(id, epoch.number));
   }
 
   // The run has an epoch already, and may have gone on.
@@ -138,6 +166,7 @@ class Planner {
   Store& store_;
   const Request& request_;
   const OldEtcd& etcd_;
+  std::map<HelperId, std::set<ConfigId>> epochs_;
   std::set<HelperId> missing_;
   std::vector<std::string> short_of_copies_;
   bool is_own_pool_ = false;      // Something ties the folders to it.
@@ -147,12 +176,21 @@ class Planner {
 
 }  // namespace
 
+ConfigId id_of_first(const RunId& run, Epoch epoch, const MergedLedger& ledger) {
+  epoch.id = {};
+  std::vector<std::tuple<StepIndex, Slot, Digest>> blocks;
+  blocks.reserve(ledger.votes.size());
+  for (const Vote& vote : ledger.votes) blocks.emplace_back(vote.step, vote.slot, vote.digest);
+  return ConfigId{checksum(bytes_of(serialize(std::tie(run, epoch, blocks, ledger.last)))) | 1U};
+}
+
 Result<std::vector<RunPlan>> plan_migration(Store& store, const Request& request, const OldEtcd& etcd,
-                                            OldCopies copies) {
+                                            FolderContents contents) {
+  OldCopies& copies = contents.copies;
   const Result<std::vector<RunId>> stored = list_run_folders(store);
   if (!stored) return fail(stored.error());
   for (const RunId& run : *stored) copies.try_emplace({run.name, run.run, uid_of_earlier_run(run)});
-  Planner planner(store, request, etcd);
+  Planner planner(store, request, etcd, std::move(contents.epochs));
   for (auto& [name, found] : copies) {
     if (const Result<> added = planner.add(name, std::move(found)); !added) return fail(added.error());
   }

@@ -1,0 +1,71 @@
+"""`migrate` meets read errors, living helpers, and what an earlier attempt has left."""
+
+import os
+import re
+import shutil
+
+import pytest
+
+from cli import test_killed_release
+from cli.test_killed_release import (NEW, OLD, as_if_moved, assert_is_whole, files_of, migrate, refusal,
+                                     start_as_seeds, unpacked, upgrade)
+from support.build import TIDEPOOL, run_program
+
+killed, resumed = test_killed_release.killed, test_killed_release.resumed
+
+
+def copy_folders(cluster, place, *names):
+    return [shutil.copytree(cluster.dir / name, place / name, ignore=shutil.ignore_patterns("records"))
+            for name in names]
+
+
+def test_votes_that_cannot_be_read_are_not_passed_over(killed):
+    before = files_of(killed)
+    only = [word for file in (killed.dir / "s1" / "votes").iterdir() for word in ("-P", file)]
+    done = run_program("strace", "-f", "-o", os.devnull, *only, "-e", "inject=pread64:error=EIO:when=1..2",
+                       TIDEPOOL, "migrate", killed.file, *(killed.dir / name for name in OLD), check=False)
+    assert done.returncode == 1 and "Input/output error" in done.stderr
+    assert files_of(killed) == before
+    upgrade(killed, *OLD)
+    assert_is_whole(killed)
+
+
+def test_nothing_is_migrated_while_etcd_shows_a_helper_running(killed):
+    start_as_seeds(killed, "n1")
+    assert "stop every helper" in killed.refusal("migrate", "--without-missing",
+                                                 *(killed.dir / name for name in OLD))
+    assert not list(killed.store.glob("jet/r/epochs/0*"))
+
+
+@pytest.mark.parametrize("release", ["e6803db", "598ee29", "cbc8131"])
+def test_a_migration_can_be_repeated_on_fresh_copies(tmp_path, release):
+    with unpacked(tmp_path, "killed", release) as cluster:
+        if release == "cbc8131":
+            cluster.restore_etcd(cluster.dir / "backup")
+        cluster.run("migrate", *copy_folders(cluster, tmp_path / "lost", *OLD))
+        upgrade(cluster, *OLD)
+        assert_is_whole(cluster)
+
+
+def test_old_votes_stay_if_the_linked_ledger_is_neither_there_nor_the_same(resumed, tmp_path):
+    as_if_moved(resumed)
+    resumed.run("migrate", *copy_folders(resumed, tmp_path / "lost", *OLD, *NEW))
+    link = re.search(r"lack the result.* delete (\S+) in the store", refusal(resumed, *OLD))[1]
+    (resumed.store / link).unlink()
+    upgrade(resumed, *OLD, *NEW)
+    assert_is_whole(resumed)
+
+
+def test_a_repeat_with_more_folders_leaves_one_ledger(resumed, tmp_path):
+    as_if_moved(resumed)
+    store = shutil.copytree(resumed.store, tmp_path / "store")
+    copies = copy_folders(resumed, tmp_path / "before", *OLD)
+    migrate(resumed, *OLD)
+    shutil.rmtree(resumed.store)  # As if it had been killed once it had written the journals.
+    store.rename(resumed.store)
+    for copy in copies:
+        shutil.copytree(copy / "votes", resumed.dir / copy.name / "votes", dirs_exist_ok=True)
+    migrate(resumed, *OLD, *NEW)
+    assert {file.parts[-3] for file in resumed.dir.glob("*/votes/*") if b"jet" in file.read_bytes()} == {*NEW}
+    resumed.start(*OLD, *NEW)
+    assert_is_whole(resumed)
