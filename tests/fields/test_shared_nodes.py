@@ -101,3 +101,17 @@ def test_a_shared_node_goes_by_the_starts_of_the_given_boxes_however_they_are_cu
     assert len(field.boxes()) > 2
     assert_array_equal(field[...], expected)
     assert_describes(field.analysis, expected, 0)
+
+
+def test_large_boxes_that_are_cut_have_each_node_counted(shared_pool):
+    sent = np.ones((129, 129, 257)) * np.arange(257)
+    with tidepool.connect(shared_pool.file) as client:
+        sim = client.open("cut-boxes", writer=0, writers=1)
+        for number in range(4):  # So that some shares go to other helpers.
+            with sim.step(number) as step:
+                for start in 0, 128:
+                    step.put("e", sent[..., start:start + 129], (0, 0, start), sent.shape,
+                             level=1, nodal=True)
+    for number in range(4):
+        figures = published(shared_pool, "cut-boxes", number)["e"].analysis
+        assert (figures["count"], figures["mean"]) == (sent.size, pytest.approx(128))

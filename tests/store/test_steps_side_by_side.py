@@ -46,6 +46,24 @@ def test_later_manifests_are_agreed_on_but_not_created_until_the_first_is(bucket
     assert not [key for key in bucket.objects if key.endswith(".value")]
 
 
+def test_so_are_those_of_whole_steps_that_repeat_an_attribute(bucket, make_pool):
+    pool = make_pool(3, "--store", bucket.location)
+    with tidepool.connect(pool.file) as client:
+        sim = client.open("jet", run="r", writer=0, writers=1)
+        bucket.before_answer = lambda verb, key: (
+            verb == "PUT" and "/manifests/" in key and bucket.release.wait())
+        for number in STEPS:
+            with sim.step(number) as step:
+                step.put("u", np.ones(3), attributes={"long_name": "speed"})
+        sim.flush()
+        wait_until(lambda: any(f"/{STEPS[-1]:012}/" in key for key in written(bucket, ".index")),
+                   what="the last step's index")
+        assert len(set(written(bucket, "/manifests/"))) < STEPS[-1]
+        bucket.release.set()
+    last = tidepool.results(bucket.location)["jet"].wait(STEPS[-1], timeout=60)
+    assert last["u"].attributes["long_name"] == "speed"
+
+
 def test_prepared_steps_stay_behind_one_whose_manifest_is_refused(bucket, make_pool):
     pool = make_pool(3, "--store", bucket.location)
     run = open_run(pool.file, run="r")

@@ -2,7 +2,8 @@
 
 namespace tp::analysis {
 
-// In the field's order, a block's neighbours follow soon, and few faces are open at a time.
+// A share's blocks come in the field's order, which only the assembler can tell for the pieces of a nodal
+// box.
 Result<> ShareReader::list_chunks() {
   for (const StoredBlock& block : share_.blocks) {
     const Result<std::vector<ChunkRead>> own =
@@ -10,7 +11,6 @@ Result<> ShareReader::list_chunks() {
     if (!own) return fail(own.error());
     chunks_.insert(chunks_.end(), own->begin(), own->end());
   }
-  sort_by_block_start(chunks_);
   return {};
 }
 

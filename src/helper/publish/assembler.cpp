@@ -164,6 +164,11 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
                           problem_of(std::move(fault->message), std::move(fault->slots), true)};
   }
   times.mark(StageTimes::kIndexes);
+  const std::optional<Digest> attributes =
+      index.attributes.empty() ? std::nullopt
+                               : std::optional(digest_of(bytes_of(serialize(index.attributes))));
+  const bool change_nothing = co_await procession->repeats(step.step, attributes);
+  if (change_nothing) index.attributes.clear();
   // The run must not tell of a step that is never published, and attributes build on those of earlier steps.
   if (!remark.empty() || !index.attributes.empty()) {
     co_await procession->reach(Procession::Gate::kVisible, step.step);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 
 #include "common/async/inbox.hpp"
 #include "common/async/task.hpp"
@@ -28,7 +29,18 @@ class Procession {
   }
   void pass(Gate gate, StepIndex step) {
     next_.at(static_cast<size_t>(gate)) = step + 1;
+    if (gate == Gate::kVisible) attributes_.erase(attributes_.begin(), attributes_.lower_bound(step));
     moved_.notify();
+  }
+  // Whether the step before has the same attributes. Each step must tell the digest of its own, if it has
+  // any.
+  Task<bool> repeats(StepIndex step, std::optional<Digest> attributes) {
+    attributes_[step] = attributes;
+    moved_.notify();
+    while (attributes && has(step) && next_at(Gate::kVisible) < step && !attributes_.contains(step - 1))
+      co_await moved_.until(Instant::max());
+    const auto before = attributes_.find(step - 1);
+    co_return attributes&& before != attributes_.end() && before->second == attributes;
   }
   // This step and all after it drop out.
   void cut(StepIndex step) {
@@ -42,6 +54,7 @@ class Procession {
  private:
   std::array<StepIndex, 3> next_{};
   StepIndex end_ = std::numeric_limits<StepIndex>::max();
+  std::map<StepIndex, std::optional<Digest>> attributes_;
   Signal moved_;
 };
 
