@@ -1,0 +1,9 @@
+# Empty table adds a record dimension
+
+**Found by** a tester of the exports.
+
+**How it shows.** NCO's `ncra` crashes on a netCDF export with a table that has no rows in any step. One row in any step avoids it.
+
+**Cause.** To netCDF a length of 0 means unlimited, so the file gets a second record dimension.
+
+**Not fixed.** `test_a_table_with_no_rows_adds_no_record_dimension` is expected to fail.

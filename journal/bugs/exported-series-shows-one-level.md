@@ -1,0 +1,9 @@
+# Exported series shows one level
+
+**Found by** a tester of the exports.
+
+**How it shows.** ParaView loads only level 0 of an exported `.pvd`. Open the `.vthb` files for the others. Those files have no times.
+
+**Cause.** The export lists `.vthb` files in a `.pvd`, whose reader has no setting for levels.
+
+**Not fixed.** `test_paraview_can_load_the_fine_levels_of_an_exported_series` is expected to fail.

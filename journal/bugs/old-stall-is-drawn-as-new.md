@@ -1,0 +1,9 @@
+# Old stall is drawn as new
+
+**Found by** a tester of the dashboard.
+
+**How it shows.** A dashboard that was started while most helpers were paused drew an old stall as new, once in three tries.
+
+**Cause.** `take_ended_stalls` has the clock 0 for a helper that it has not heard.
+
+**Not fixed.** It has no test yet.

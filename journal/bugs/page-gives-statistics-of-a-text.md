@@ -1,0 +1,9 @@
+# Page gives statistics of a text
+
+**Found by** a tester of the dashboard.
+
+**How it shows.** The text "converged" has a mean of 106.3 on the page.
+
+**Cause.** The page treats a text as an array of bytes.
+
+**Not fixed.** `test_the_page_gives_no_mean_of_a_text` is expected to fail.
