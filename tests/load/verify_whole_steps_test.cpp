@@ -1,6 +1,7 @@
 // Whole steps that are published without a pool, so that a test can doctor them.
 #include <gmock/gmock.h>
 
+#include "common/format/step_index.hpp"
 #include "common/store/packed_parts.hpp"
 #include "common/store/results.hpp"
 #include "common/store/step_numbers.hpp"
@@ -149,7 +150,13 @@ TEST_P(VerifyWholeSteps, FindsAMissingField) {
 }
 
 TEST_P(VerifyWholeSteps, FindsWrongStatisticsNumbersAndDescriptions) {
-  publish_whole([](StepDraft& draft) { draft.index.figures.back().stats.max += 1e-6; });
+  publish_whole([](StepDraft& draft) {
+    Buffers& section = draft.index.places.back();
+    const auto last = static_cast<uint32_t>(draft.index.places.size() - 1);
+    FieldResult figures = decode_index_section(draft.manifest, last, join(section).span()).value();
+    figures.stats.max += 1e-6;
+    section.back() = encode_index_figures(figures);
+  });
   expect_broken("P2", "its maximum is");
   publish_whole([](StepDraft& draft) { ++draft.manifest.whole->number; });
   expect_broken("P2", "it has the number 101");

@@ -24,21 +24,35 @@ struct SpreadIndex {
 };
 
 // Each field has a group, after that of the tables. A record that makes no sense stays whole in the first.
-std::vector<uint32_t> groups_by_field(std::span<const Record> records, const PartSum& sum) {
+std::vector<uint32_t> groups_by_field(std::span<const Record> records,
+                                      const std::map<uint32_t, PartTable>& tables) {
   std::vector<size_t> starts;
   size_t chunks = 0;
   for (const Record& record : records)
     starts.push_back(std::exchange(chunks, chunks + record.header.chunks.size()));
   std::vector<uint32_t> groups(chunks);
-  uint32_t group = 1;
-  for (const FieldSum& field : sum.fields) {
-    const std::vector<PartBoxes>& roster = sum.rosters[field.roster];
-    for (size_t i = 0; i < roster.size(); ++i)
-      std::fill_n(groups.data() + starts[roster[i].part] + field.first_chunks[i], field.chunk_counts[i],
-                  group);
-    group += std::ranges::max(field.chunk_counts) > 0 ? 1 : 0;
+  std::map<std::pair<std::string_view, uint32_t>, std::vector<std::span<uint32_t>>> fields;
+  for (const auto& [part, table] : tables) {
+    auto next = fields.begin();  // Most parts have the same fields, so the hint spares the search.
+    for (const Section& section : table.sections) {
+      if (section.chunk_count == 0) continue;
+      next = fields.try_emplace(next, {section.name, section.level});
+      (next++)->second.push_back(
+          std::span(groups).subspan(starts[part] + section.first_chunk, section.chunk_count));
+    }
+  }
+  for (uint32_t group = 0; const auto& [field, sections] : fields) {
+    ++group;
+    for (const std::span<uint32_t> section : sections) std::ranges::fill(section, group);
   }
   return groups;
+}
+
+// Empty if it would be too large.
+Buffer sum_to_store(const std::map<uint32_t, PartTable>& tables) {
+  const Result<PartSum> sum = sum_parts(tables, {.most_bytes = 6 * kMostStoredSumBytes});
+  const Buffer summed = sum && !sum->rest ? encode_part_sum(*sum) : Buffer();
+  return summed.size() <= kMostStoredSumBytes ? summed : Buffer();
 }
 
 Buffers encode_spread_pack(std::span<const Record> records, std::vector<RecordHeader> headers) {
@@ -47,12 +61,10 @@ Buffers encode_spread_pack(std::span<const Record> records, std::vector<RecordHe
     if (!records[i].header.part) continue;
     if (Result<PartTable> table = decode_part_table(records[i])) tables.emplace(i, std::move(*table));
   }
-  const Result<PartSum> sum = sum_parts(tables);
   // The sum of one part would only repeat its table.
-  const bool has_sum = sum && tables.size() == records.size() && records.size() > 1;
-  const Buffer summed = has_sum ? encode_part_sum(*sum) : Buffer();
-  const PartSum none;
-  const SpreadIndex index{std::move(headers), groups_by_field(records, sum ? *sum : none),
+  const Buffer summed =
+      tables.size() == records.size() && records.size() > 1 ? sum_to_store(tables) : Buffer();
+  const SpreadIndex index{std::move(headers), groups_by_field(records, tables),
                           static_cast<uint32_t>(summed.size())};
   std::vector<Buffers> grouped(std::ranges::max(index.groups) + 1);
   auto group = index.groups.begin();
@@ -61,7 +73,7 @@ Buffers encode_spread_pack(std::span<const Record> records, std::vector<RecordHe
     for (const StoredChunk& chunk : record.header.chunks) body.take(chunk.size, grouped[*group++]);
   }
   Buffers pieces{wrap(FileKind::kPackIndex, index)};
-  if (has_sum) pieces.push_back(summed);
+  if (!summed.empty()) pieces.push_back(summed);
   for (Buffers& chunks : grouped) std::ranges::move(chunks, std::back_inserter(pieces));
   return pieces;
 }

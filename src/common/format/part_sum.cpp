@@ -24,12 +24,13 @@ struct Term {
 };
 
 // The sections that each FieldSum is made of, in the order of the sum.
-auto group_terms(std::span<const Summand> summands) {
+auto group_terms(std::span<const Summand> summands, const NameRange& range) {
   using Key = std::tuple<std::string_view, uint32_t, ArrayKind, uint32_t, std::string_view, std::string_view>;
   std::map<Key, std::vector<Term>> groups;
   for (const Summand& summand : summands) {
     auto next = groups.begin();  // Most parts have the same fields, so the hint spares the search.
     for (const Section& section : summand.table->sections) {
+      if (!range.has(section.name)) continue;
       const Key key(section.name, section.level, section.kind, summand.forms[section.form], section.units,
                     has_boxes(section.kind) ? "" : section.value);
       next = groups.try_emplace(next, key);
@@ -116,7 +117,12 @@ bool is_box_of(const FieldSpec& field, const Box& box) {
   return is_block_sized(box, field.dtype) && box.cells() > 0 && intersect(box, field.domain()) == box;
 }
 
-Result<PartSum> sum_parts(const std::map<uint32_t, PartTable>& tables) {
+uint64_t memory_of(const FieldSum& field) {
+  return sizeof field + field.name.size() + field.units.size() + field.value.size() + memory_of(field.stats) +
+         2 * sizeof(uint32_t) * field.first_chunks.capacity();
+}
+
+Result<PartSum> sum_parts(const std::map<uint32_t, PartTable>& tables, const NameRange& range) {
   PartSum sum;
   DistinctValues forms(sum.forms);
   DistinctValues layouts(sum.layouts);
@@ -126,13 +132,20 @@ Result<PartSum> sum_parts(const std::map<uint32_t, PartTable>& tables) {
     Summand& summand = summands.emplace_back(Summand{part, &table});
     for (const FieldSpec& form : table.forms) summand.forms.push_back(forms.position_of(form));
     for (const auto& layout : table.layouts) summand.layouts.push_back(layouts.position_of(layout));
-    if (!table.attributes.empty() &&
+    if (range.from.empty() && !table.attributes.empty() &&
         std::ranges::count(sum.attributes, table.attributes, &GivenAttributes::attributes) == 0)
       sum.attributes.push_back({part, table.attributes});
   }
-  for (const auto& [key, terms] : group_terms(summands)) {
+  uint64_t bytes = 0;
+  for (const auto& [key, terms] : group_terms(summands, range)) {
+    const std::string_view name = terms.front().section->name;
+    if (bytes > range.most_bytes && name != sum.fields.back().name) {
+      sum.rest = name;
+      break;
+    }
     Result<FieldSum> field = sum_terms(terms, rosters);
     if (!field) return fail(field.error());
+    bytes += memory_of(*field);
     sum.fields.push_back(std::move(*field));
   }
   return sum;

@@ -42,10 +42,26 @@ struct PartSum {
   std::vector<FieldSum> fields;                 // By name, then level.
   std::vector<GivenAttributes> attributes;
   MSGPACK_DEFINE(forms, layouts, rosters, fields, attributes)
+
+  std::optional<std::string> rest;  // The fields from this name on were left out, for want of room.
 };
 
+// A larger sum is neither stored nor read, since it takes up to 34 times as much while it is decoded.
+constexpr uint64_t kMostStoredSumBytes = uint64_t{4} << 20;
+
+// The fields of a wide step do not fit in memory together, so they are summed a range of names at a time.
+struct NameRange {
+  std::string from;  // The first range has the attributes too.
+  std::optional<std::string> until;
+  uint64_t most_bytes = UINT64_MAX;  // It ends early if they take more, but has at least one name.
+
+  [[nodiscard]] bool has(std::string_view name) const { return name >= from && (!until || name < *until); }
+};
+
+uint64_t memory_of(const FieldSum& field);
+
 // `tables` has each part's position in its pack. kCorrupt if statistics are impossible.
-Result<PartSum> sum_parts(const std::map<uint32_t, PartTable>& tables);
+Result<PartSum> sum_parts(const std::map<uint32_t, PartTable>& tables, const NameRange& range = {});
 
 Buffer encode_part_sum(const PartSum& sum);
 // `parts` are the pack's headers, in its order. Every position and box in the result is safe to use with

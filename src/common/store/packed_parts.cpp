@@ -27,7 +27,8 @@ class Stretch {
   Buffer bytes_;
 };
 
-Result<PartSum> sum_of_tables(Store& store, const std::string& key, std::span<const PackEntry* const> parts) {
+Result<PartSum> sum_of_tables(Store& store, const std::string& key, std::span<const PackEntry* const> parts,
+                              const NameRange& range) {
   Stretch stretch;
   for (const PackEntry* part : parts) stretch.cover(part->offset, part->header.chunks.front().size);
   if (const Result<> fetched = stretch.fetch(store, key); !fetched) return fail(fetched.error());
@@ -38,7 +39,12 @@ Result<PartSum> sum_of_tables(Store& store, const std::string& key, std::span<co
     if (!table) return fail(Code::kCorrupt, "{}: {}", key, table.error().message);
     tables.emplace(part->spread->position, std::move(*table));
   }
-  return sum_parts(tables);
+  return sum_parts(tables, range);
+}
+
+bool has_stored_sum(std::span<const PackEntry* const> parts) {
+  const SpreadPart& first = *parts.front()->spread;
+  return first.sum.size > 0 && first.sum.size <= kMostStoredSumBytes && first.parts_in_pack == parts.size();
 }
 
 }  // namespace
@@ -59,16 +65,25 @@ Result<Buffers> read_packed_bodies(Store& store, const std::string& key, std::sp
   });
 }
 
-Result<PartSum> read_part_sum(Store& store, const std::string& key, std::span<const PackEntry* const> parts) {
+Result<PartSum> read_part_sum(Store& store, const std::string& key, std::span<const PackEntry* const> parts,
+                              const NameRange& range) {
   const SpreadPart& first = *parts.front()->spread;
-  if (first.sum.size > 0 && first.parts_in_pack == parts.size()) {
+  if (has_stored_sum(parts)) {
     const Result<Buffer> bytes = store.read(key, first.sum.offset, first.sum.size);
     if (!bytes) return fail(bytes.error());
     std::vector<const RecordHeader*> headers(parts.size());
     std::ranges::transform(parts, headers.begin(), [](const PackEntry* part) { return &part->header; });
     if (Result<PartSum> sum = decode_part_sum(bytes->span(), headers)) return sum;
   }
-  return sum_of_tables(store, key, parts);
+  return sum_of_tables(store, key, parts, range);
+}
+
+// A byte of MessagePack may become a node of 24 bytes in the decoder's tree, and then up to 10 of statistics.
+uint64_t memory_to_sum(std::span<const PackEntry* const> parts, const NameRange& range) {
+  if (has_stored_sum(parts)) return 34 * parts.front()->spread->sum.size;
+  uint64_t tables = 0;
+  for (const PackEntry* part : parts) tables += part->header.chunks.front().size;
+  return 4 * tables + std::min(10 * tables, range.most_bytes);
 }
 
 }  // namespace tp

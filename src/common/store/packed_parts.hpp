@@ -11,7 +11,10 @@ namespace tp {
 Result<Buffers> read_packed_bodies(Store& store, const std::string& key, std::span<const PackEntry> entries);
 
 // The sum of just these parts, in the pack's order. It is the pack's own if they are all that it holds and
-// that is intact, and otherwise comes from their tables.
-Result<PartSum> read_part_sum(Store& store, const std::string& key, std::span<const PackEntry* const> parts);
+// that is small and intact, and then has all fields. Otherwise it comes from their tables.
+Result<PartSum> read_part_sum(Store& store, const std::string& key, std::span<const PackEntry* const> parts,
+                              const NameRange& range = {});
+// The most memory that this takes.
+uint64_t memory_to_sum(std::span<const PackEntry* const> parts, const NameRange& range);
 
 }  // namespace tp

@@ -12,6 +12,10 @@ constexpr size_t kMostHelpers = 64;
 // A merge holds up to 96 MiB for features, or 32 MiB for a plug-in.
 constexpr size_t kMergesAtOnce = 2;
 constexpr size_t kMergesOfARun = 1;
+// Small merges do not wait behind those, and have these bytes between them.
+constexpr size_t kSmallMergeBytes = size_t{96} << 20;
+constexpr size_t kSmallMergeBytesOfARun = size_t{48} << 20;
+constexpr size_t kMostUnstoredAttachmentBytes = size_t{16} << 20;
 constexpr size_t kThreadsAtOnce = 3;  // Of a lane's four.
 constexpr size_t kThreadsOfARun = 2;
 constexpr size_t kFieldsAtOnce = 8;
@@ -30,13 +34,13 @@ std::deque<Address> some_helpers(Node& node) {
 }
 
 // False once further shares cannot change the result.
-bool merge_partial(Store& /*store*/, const std::shared_ptr<AnalysisMerger>& merger,
-                   const std::string& partial) {
+Result<bool> merge_partial(Store& /*store*/, const std::shared_ptr<AnalysisMerger>& merger,
+                           const std::string& partial) {
   merger->add(partial);
   return !merger->all_failed();
 }
 
-FieldAnalysis finish_merge(Store& /*store*/, const std::shared_ptr<AnalysisMerger>& merger) {
+Result<FieldAnalysis> finish_merge(Store& /*store*/, const std::shared_ptr<AnalysisMerger>& merger) {
   return merger->finish();
 }
 
@@ -56,20 +60,22 @@ std::shared_ptr<Analyst::Queues> Analyst::queues_for(const FieldSpec& pass, cons
   std::erase_if(queues_, [](const auto& item) { return item.second.expired(); });
   std::weak_ptr<Queues>& known = queues_[{pass.plugins, run}];
   if (!known.expired()) return known.lock();
-  auto queues = std::make_shared<Queues>(Semaphore(node_.loop, run ? kMergesOfARun : kMergesAtOnce),
-                                         Semaphore(node_.loop, run ? kThreadsOfARun : kThreadsAtOnce));
+  auto queues =
+      std::make_shared<Queues>(Semaphore(node_.loop, run ? kMergesOfARun : kMergesAtOnce),
+                               Semaphore(node_.loop, run ? kThreadsOfARun : kThreadsAtOnce),
+                               Semaphore(node_.loop, run ? kSmallMergeBytesOfARun : kSmallMergeBytes));
   known = queues;
   return queues;
 }
 
 Task<std::shared_ptr<void>> Analyst::take_permit(Semaphore Queues::*kind, const FieldSpec& pass,
-                                                 const RunId& run) {
+                                                 const RunId& run, size_t weight) {
   const auto permits = std::make_shared<std::vector<std::pair<std::shared_ptr<Queues>, Semaphore::Permit>>>();
   permits->emplace_back().first = queues_for(pass, run);
   permits->emplace_back().first = queues_for(pass, std::nullopt);
   for (auto& permit : *permits) {
     Semaphore& queue = (*permit.first).*kind;
-    permit.second = co_await queue.take();
+    permit.second = co_await queue.take(weight);
   }
   co_return permits;
 }
@@ -102,18 +108,25 @@ Task<> Analyst::map_in_turn(RunId run, AnalysisShare share, std::shared_ptr<MapP
 struct Analyst::FieldWork {
   bool is_last_try = false;
   size_t next = 0;  // Of the manifest's fields.
-  std::map<size_t, FieldAnalysis> results;
+  std::map<size_t, decltype(FieldAnalysis::attachments)> unstored;
+  size_t unstored_bytes = 0;
 };
 
-Task<> Analyst::analyse_fields(const Declaration& declaration, const Manifest& manifest, FieldWork& work,
+Task<> Analyst::analyse_fields(const Declaration& declaration, Manifest& manifest, FieldWork& work,
                                Inbox<Result<>> done) {
   while (work.next < manifest.fields.size()) {
     const size_t position = work.next++;
-    const FieldResult& field = manifest.fields[position];
+    FieldResult& field = manifest.fields[position];
     if (!wants_analysis(declaration.fields[field.field])) continue;
     Result<FieldAnalysis> analysis = co_await analyse_field(declaration, manifest, field, work.is_last_try);
     if (!analysis) co_return done.push(fail(analysis.error()));
-    work.results.emplace(position, std::move(*analysis));
+    field.analysis_json = std::move(analysis->json);
+    field.recount = std::move(analysis->recount);
+    for (const auto& attachment : analysis->attachments) work.unstored_bytes += attachment.second.size();
+    work.unstored.emplace(position, std::move(analysis->attachments));
+    if (work.unstored_bytes < kMostUnstoredAttachmentBytes) continue;
+    const Result<> stored = co_await store_attachments(declaration.id, manifest, work);
+    if (!stored) co_return done.push(stored);
   }
   done.push({});
 }
@@ -127,12 +140,15 @@ Task<Result<>> Analyst::analyse(const Declaration& declaration, Manifest& manife
     Result<> analysed = co_await done;
     if (!analysed) co_return analysed;
   }
+  co_return co_await store_attachments(declaration.id, manifest, work);
+}
+
+Task<Result<>> Analyst::store_attachments(const RunId& run, Manifest& manifest, FieldWork& work) {
   Buffers attachments;
-  for (auto& [position, analysis] : work.results) {
+  work.unstored_bytes = 0;
+  for (const auto& [position, unstored] : std::exchange(work.unstored, {})) {
     FieldResult& field = manifest.fields[position];
-    field.analysis_json = std::move(analysis.json);
-    field.recount = std::move(analysis.recount);
-    for (const auto& [name, bytes] : analysis.attachments) {
+    for (const auto& [name, bytes] : unstored) {
       field.attachments.push_back({name, static_cast<uint32_t>(manifest.files.size()),
                                    total_size(attachments), bytes.size(), checksum(bytes.span())});
       attachments.push_back(bytes);
@@ -141,9 +157,8 @@ Task<Result<>> Analyst::analyse(const Declaration& declaration, Manifest& manife
   if (attachments.empty()) co_return Result<>();
   manifest.files.push_back(
       fmt::format("{:016x}-{}.attachments", static_cast<uint64_t>(node_.self.incarnation), ++last_file_));
-  const std::string key = layout::step_file(declaration.id, manifest.step, manifest.files.back());
-  co_return co_await node_.in_store(Lane::kPublish, in_folder_of(declaration.id, &Store::put), key,
-                                    attachments);
+  const std::string key = layout::step_file(run, manifest.step, manifest.files.back());
+  co_return co_await node_.in_store(Lane::kPublish, in_folder_of(run, &Store::put), key, attachments);
 }
 
 Task<Result<FieldAnalysis>> Analyst::analyse_field(const Declaration& declaration, const Manifest& manifest,
@@ -161,9 +176,11 @@ Task<Result<FieldAnalysis>> Analyst::analyse_field(const Declaration& declaratio
 Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, const Manifest& manifest,
                                               const FieldResult& field, const FieldSpec& pass,
                                               bool is_last_try) {
-  std::shared_ptr<void> permit;  // The merge of a small field holds next to nothing.
-  if (!pass.plugins.empty() || !is_one_share(pass, field))
-    permit = co_await take_permit(&Queues::merges, pass, declaration.id);
+  const uint64_t bytes = memory_to_merge(pass, field).value_or(UINT64_MAX);
+  const bool is_small = bytes <= kSmallMergeBytesOfARun;
+  const auto queue = is_small ? &Queues::small_merge_bytes : &Queues::merges;
+  const size_t weight = is_small ? bytes : 1;
+  const std::shared_ptr<void> permit = co_await take_permit(queue, pass, declaration.id, weight);
   std::vector<AnalysisShare> shares = share_out(declaration, manifest, field);
   for (AnalysisShare& share : shares) std::tie(share.field, share.is_last_try) = std::tie(pass, is_last_try);
   std::deque<Mapping> under_way;
@@ -186,9 +203,10 @@ Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, co
     if (!mapped) co_return fail(mapped.error());
     under_way.pop_front();
     longest = std::max(longest, mapped->took);
-    const bool going_on =
+    const Result<bool> going_on =
         co_await node_.in_store(Lane::kAnalysis, merge_partial, merger, std::move(mapped->partial));
-    if (!going_on) break;
+    if (!going_on) co_return fail(going_on.error());
+    if (!*going_on) break;
     idle.push_back(mapped->helper);
     hand_out(kMostHelpers);
   }

@@ -20,6 +20,7 @@ class Analyst {
   struct Queues {
     Semaphore merges;
     Semaphore threads;
+    Semaphore small_merge_bytes;
   };
   using QueueName = std::pair<std::vector<std::string>, std::optional<RunId>>;
   struct FieldWork;
@@ -27,8 +28,10 @@ class Analyst {
   // Those of one run, or those that all runs share.
   [[nodiscard]] std::shared_ptr<Queues> queues_for(const FieldSpec& pass, const std::optional<RunId>& run);
   // Both permits, for as long as the result is kept.
-  Task<std::shared_ptr<void>> take_permit(Semaphore Queues::*kind, const FieldSpec& pass, const RunId& run);
-  Task<> analyse_fields(const Declaration& declaration, const Manifest& manifest, FieldWork& work,
+  Task<std::shared_ptr<void>> take_permit(Semaphore Queues::*kind, const FieldSpec& pass, const RunId& run,
+                                          size_t weight = 1);
+  Task<Result<>> store_attachments(const RunId& run, Manifest& manifest, FieldWork& work);
+  Task<> analyse_fields(const Declaration& declaration, Manifest& manifest, FieldWork& work,
                         Inbox<Result<>> done);
   Task<Result<FieldAnalysis>> analyse_field(const Declaration& declaration, const Manifest& manifest,
                                             const FieldResult& field, bool is_last_try);

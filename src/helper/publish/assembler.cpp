@@ -19,22 +19,36 @@ constexpr uint64_t kMostBytesAhead = uint64_t{48} << 20;
 constexpr uint64_t kLeastBytesOfAStep = uint64_t{1} << 20;
 constexpr uint64_t kAssemblyBytesOfABlock = 2560;  // For each component, which has statistics of its own.
 constexpr uint64_t kAssemblyBytesOfAWriter = uint64_t{256} << 10;  // With two thousand arrays.
+// A wider step is drafted a range of fields at a time, in about twice this.
+constexpr uint64_t kMostBytesOfNarrowDrafts = uint64_t{192} << 20;
+constexpr size_t kWideDraftsAtOnce = 1;
 constexpr uint32_t kMostAnalysisTries = 4;
 constexpr Duration kSlow = 1s;
 constexpr size_t kMostAtFault = 4096;  // The list goes into every poll of the ledger, and into etcd.
 
 // Too long for the event loop in a wide step, as is freeing its input. So the worker takes that over.
-StepDraft draft_manifest(Store& /*store*/, const RunRef& run, StepIndex step,
-                         const std::shared_ptr<Collection>& collection) {
+Result<StepDraft> draft_manifest(Store& /*store*/, const RunRef& run, StepIndex step,
+                                 const std::shared_ptr<Collection>& collection) {
   const auto records = std::move(collection->records);
   return draft_blocks(run->declaration, step, records);
 }
 
-Task<Result<StepDraft>> draft_of(Node& node, RunRef run, StepIndex step, Collection collection) {
+Task<Result<StepDraft>> draft_of(Node& node, RunRef run, StepIndex step, Collection collection,
+                                 std::shared_ptr<Trial> trial) {
   if (run->declaration.writers > 0)
-    co_return co_await read_whole_step(node, run, step, std::move(collection.records));
+    co_return co_await read_whole_step(node, run, step, std::move(collection.records), std::move(trial));
   co_return co_await node.in_store(Lane::kPublish, draft_manifest, run, step,
                                    std::make_shared<Collection>(std::move(collection)));
+}
+
+// Before its packs have been seen.
+uint64_t guess_memory(const Declaration& declaration, size_t blocks) {
+  uint64_t components = 1;
+  for (const FieldSpec& field : declaration.fields)
+    components = std::max<uint64_t>(components, components_of(field.dtype));
+  return std::max(
+      kLeastBytesOfAStep,
+      blocks * (declaration.writers > 0 ? kAssemblyBytesOfAWriter : components * kAssemblyBytesOfABlock));
 }
 
 StepProblem problem_of(std::string message, std::vector<Slot> at_fault, bool permanent = false) {
@@ -70,17 +84,37 @@ Publication without_records(const Declaration& declaration, StepIndex step, Coll
 }  // namespace
 
 Assembler::Assembler(Node& node, Analyst& analyst, size_t least_early_flush)
-    : node_(node), analyst_(analyst), flusher_(node, least_early_flush), writer_(node) {
+    : node_(node),
+      analyst_(analyst),
+      flusher_(node, least_early_flush),
+      writer_(node),
+      wide_drafts_(node.loop, kWideDraftsAtOnce),
+      draft_bytes_(node.loop, kMostBytesOfNarrowDrafts) {
   serve_holder_census(node_);
 }
 
 std::shared_ptr<void> Assembler::room_ahead(const Declaration& declaration, size_t blocks) {
-  uint64_t components = 1;
-  for (const FieldSpec& field : declaration.fields)
-    components = std::max<uint64_t>(components, components_of(field.dtype));
-  const uint64_t bytes = std::max(
-      kLeastBytesOfAStep,
-      blocks * (declaration.writers > 0 ? kAssemblyBytesOfAWriter : components * kAssemblyBytesOfABlock));
+  return take_room(guess_memory(declaration, blocks));
+}
+
+// Only a run's oldest step waits for memory, so none that has a permit waits for a step that needs one.
+Task<Assembler::Allowance> Assembler::allow_draft(uint64_t bytes, uint64_t guessed, StepIndex step,
+                                                  Procession& procession) {
+  Allowance allowance;
+  if (bytes <= kLeastBytesOfAStep) co_return allowance;
+  if (procession.next_at(Procession::Gate::kVisible) < step)
+    allowance.room = take_room(bytes - std::min(bytes, guessed));
+  if (allowance.room) co_return allowance;
+  const bool is_oldest = co_await procession.reach(Procession::Gate::kVisible, step);
+  const bool is_wide = bytes > kMostBytesOfNarrowDrafts;
+  Semaphore& queue = is_wide ? wide_drafts_ : draft_bytes_;
+  const size_t weight =
+      is_wide ? 1 : std::min(bytes, kMostBytesOfNarrowDrafts / 2);  // Never all for one run.
+  if (is_oldest) allowance.permit = co_await queue.take(weight);
+  co_return allowance;
+}
+
+std::shared_ptr<void> Assembler::take_room(uint64_t bytes) {
   if (*bytes_ahead_ + bytes > kMostBytesAhead) return nullptr;
   *bytes_ahead_ += bytes;
   return {bytes_ahead_.get(), [used = bytes_ahead_, bytes](void* /*room*/) { *used -= bytes; }};
@@ -125,7 +159,7 @@ Task<Result<Publication>> Assembler::attempt(RunRef run, StepIndex step, std::ve
 // The pauses between attempts let an interruption pass. If they did not help the run's last step, as when no
 // helper has its plug-in, this one has all its attempts at once.
 Task<Result<>> Assembler::analyse(StepName step, const Declaration& declaration, Manifest& manifest) {
-  for (;;) {
+  for (const size_t files = manifest.files.size();;) {
     const bool is_last_try = failed_analyses_[step] + 1 >= kMostAnalysisTries;
     Result<> analysed = co_await analyst_.analyse(declaration, manifest, is_last_try);
     if (analysed) {
@@ -136,6 +170,8 @@ Task<Result<>> Assembler::analyse(StepName step, const Declaration& declaration,
     }
     ++failed_analyses_[step];
     if (is_last_try || !interrupted_.contains(step.run)) co_return analysed;
+    manifest.files.resize(files);  // The failed attempt may have named attachments.
+    for (FieldResult& field : manifest.fields) field.attachments.clear();
   }
 }
 
@@ -155,7 +191,14 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   times.transfer(collection->waited, StageTimes::kIndexes, StageTimes::kPacks);
   node_.count("blocks_flushed_at_publication", collection->asked_for);
   const size_t asked_for = collection->asked_for;
-  Result<StepDraft> draft = co_await draft_of(node_, run, step.step, std::move(*collection));
+  const uint64_t bytes = declaration.writers > 0 ? memory_to_draft(collection->records) : 0;
+  Allowance allowance =
+      co_await allow_draft(bytes, guess_memory(declaration, votes.size()), step.step, *procession);
+  if (!procession->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
+  const std::shared_ptr<Trial> trial = begin_trial(node_, step, bytes_ahead_);
+  Result<StepDraft> draft = co_await draft_of(node_, run, step.step, std::move(*collection), trial);
+  // A narrow draft is small once it is made, and its analyses must not hold up other runs.
+  if (bytes <= kMostBytesOfNarrowDrafts) allowance.permit.reset();
   if (!draft) co_return fail(draft.error());
   auto& [manifest, remark, fault, index] = *draft;
   if (fault) {

@@ -41,6 +41,14 @@ class Assembler {
   std::function<void(const RunId&)> on_upkeep_due;
 
  private:
+  // What a step has of the helper's memory, beyond the room that it began with.
+  struct Allowance {
+    std::shared_ptr<void> room;
+    Semaphore::Permit permit;
+  };
+
+  [[nodiscard]] std::shared_ptr<void> take_room(uint64_t bytes);
+  Task<Allowance> allow_draft(uint64_t bytes, uint64_t guessed, StepIndex step, Procession& procession);
   Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes,
                                     ProcessionRef procession, StageTimes& times);
   Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes,
@@ -51,6 +59,8 @@ class Assembler {
   Analyst& analyst_;
   Flusher flusher_;
   ManifestWriter writer_;
+  Semaphore wide_drafts_;  // These two are for steps that are their runs' oldest.
+  Semaphore draft_bytes_;
   std::map<StepName, uint32_t> failed_analyses_;
   std::set<RunId> interrupted_;  // Their last analyses took every attempt.
   std::shared_ptr<uint64_t> bytes_ahead_ = std::make_shared<uint64_t>();

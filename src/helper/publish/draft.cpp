@@ -25,25 +25,24 @@ bool has_every_part(const Declaration& declaration, std::span<const PackedRecord
   return parts.size() == named;
 }
 
-std::optional<TilingFault> check_count_of_arrays(const StepSum& step) {
-  uint64_t arrays = 0;
-  for (const auto& pack : step.packs) {
-    for (const FieldSum& field : pack->sum.fields) {
-      for (const PartBoxes& entry : pack->sum.rosters[field.roster])
-        arrays += pack->sum.layouts[entry.layout].size();
-    }
-  }
-  if (arrays <= kMaxArraysInAStep) return std::nullopt;
-  return TilingFault{
-      fmt::format("its writers have {} arrays in all, and the limit is {}", arrays, kMaxArraysInAStep)};
-}
-
 // Writes a whole step's fields into its draft, one after another.
 class Drafter {
  public:
-  Drafter(StepDraft& draft, const StepSum& sum)
-      : draft_(draft), whole_(*draft.manifest.whole), forms_(whole_.forms), arranger_(sum) {}
+  explicit Drafter(StepDraft& draft) : draft_(draft), whole_(*draft.manifest.whole), forms_(whole_.forms) {}
 
+  void add(const StepSum& sum) {
+    arranger_.emplace(sum);
+    for (const auto& [key, total] : sum.fields) {
+      add(total, key.second);
+      if (draft_.fault) return;
+    }
+    arranger_.reset();
+    for (const auto& [key, attribute] : sum.attributes) add(key.first, key.second, attribute);
+  }
+
+  [[nodiscard]] uint64_t memory() const { return section_bytes_ + value_bytes_; }
+
+ private:
   void add(const FieldTotal& total, uint32_t level) {
     auto [kind, form] = total.form.first().second;
     if (const auto& other = total.value.dissent())
@@ -58,6 +57,15 @@ class Drafter {
       place_value(total.value.first(), form, field);
     }
     draft_.index.described.fields.push_back(whole_.spec_of(field));
+    Buffers& section = draft_.index.places.back();
+    FieldResult& figures = draft_.index.figures.back();
+    if (wants_analysis(draft_.index.described.fields.back())) {
+      section_bytes_ += 2 * memory_of(figures.stats) + total.boxes * kBytesToArrangeABox;
+    } else {
+      section.push_back(encode_index_figures(std::exchange(figures, {})));  // Far smaller than decoded.
+    }
+    section_bytes_ +=
+        sizeof field + sizeof form + sizeof figures + total_size(section) - section.front().size();
     whole_.fields.push_back(std::move(field));
   }
 
@@ -69,7 +77,6 @@ class Drafter {
     draft_.index.attributes[owner][name] = attribute.first().second;
   }
 
- private:
   void leave_out(std::string_view what, uint32_t one, uint32_t other) {
     constexpr size_t kMostNamed = 4;
     if (++left_out_ > kMostNamed + 1) return;
@@ -82,7 +89,7 @@ class Drafter {
   }
 
   void place_boxes(const FieldTotal& total, WholeField& field) {
-    const std::shared_ptr<const Arrangement> arranged = arranger_.arrange(total, field.level);
+    const std::shared_ptr<const Arrangement> arranged = arranger_->arrange(total, field.level);
     draft_.fault = arranged->fault;
     if (!draft_.fault && field.kind == ArrayKind::kRows) draft_.fault = check_column(field.name, arranged);
     IndexChunks chunks;
@@ -154,16 +161,18 @@ class Drafter {
   StepDraft& draft_;
   WholeStep& whole_;
   DistinctValues<FieldSpec> forms_;
-  Arranger arranger_;
+  std::optional<Arranger> arranger_;
   std::map<std::string, std::pair<std::string, std::shared_ptr<const Arrangement>>>
       tables_;  // First columns.
   uint64_t value_bytes_ = 0;
+  uint64_t section_bytes_ = 0;  // But for layouts, which fields share.
   size_t left_out_ = 0;
 };
 
 Buffers section_of(const IndexDraft& index, size_t field, const FieldResult& figures) {
   Buffers section = index.places[field];
-  section.push_back(encode_index_figures(figures));
+  constexpr size_t kEnvelopes = 3;
+  if (section.size() < kEnvelopes) section.push_back(encode_index_figures(figures));
   return section;
 }
 
@@ -190,14 +199,14 @@ StepDraft draft_blocks(const Declaration& declaration, StepIndex step,
 }
 
 Result<StepDraft> draft_whole_step(const Declaration& declaration, StepIndex step,
-                                   std::span<const PackedRecord> parts, const StepSum& sum) {
+                                   std::span<const PackedRecord> parts, StepSum& sum,
+                                   const SumPacks& sum_packs) {
   if (!has_every_part(declaration, parts))
     return fail(Code::kUnavailable, "some of its parts were not collected");
   const std::span<const PackedRecord> endings = parts.first(declaration.writers);
   StepDraft draft{{.step = step, .label = agreed_label(endings)}, describe_label_clash(declaration, endings)};
   draft.fault = find_number_clash(endings);
   if (!draft.fault) draft.fault = sum.find_disagreement();
-  if (!draft.fault) draft.fault = check_count_of_arrays(sum);
   if (draft.fault) return draft;
 
   Manifest& manifest = draft.manifest;
@@ -206,12 +215,15 @@ Result<StepDraft> draft_whole_step(const Declaration& declaration, StepIndex ste
   manifest.files.emplace_back();
   draft.index.described.id = declaration.id;
   for (const PackedRecord& ending : endings) draft.index.endings.push_back(ending.entry.header.digest);
-  Drafter drafter(draft, sum);
-  for (const auto& [key, total] : sum.fields) {
-    drafter.add(total, key.second);
-    if (draft.fault) return draft;
+  Drafter drafter(draft);
+  drafter.add(sum);
+  while (!draft.fault && sum.range.until) {
+    sum = sum.next_range();
+    if (const Result<> summed = sum_packs(sum, drafter.memory()); !summed) return fail(summed.error());
+    draft.fault = sum.find_disagreement();
+    if (!draft.fault) drafter.add(sum);
   }
-  for (const auto& [key, attribute] : sum.attributes) drafter.add(key.first, key.second, attribute);
+  if (draft.fault) return draft;
   return list_for_analyses(draft).map([&] { return std::move(draft); });
 }
 

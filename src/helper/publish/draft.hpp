@@ -8,8 +8,8 @@ namespace tp {
 // What a whole step's draft has beside its manifest.
 struct IndexDraft {
   Buffers values;                    // The chunks of scalars and texts, which start the file.
-  std::vector<Buffers> places;       // For each of the step's fields: its section, but for the figures.
-  std::vector<FieldResult> figures;  // Likewise. They have no blocks.
+  std::vector<Buffers> places;       // For each of the step's fields: its section, or all but the figures.
+  std::vector<FieldResult> figures;  // Likewise, if the section lacks them. They have no blocks.
   Declaration described;             // Has each of those fields, for the analyses.
   StepAttributes attributes;         // Those that came with the step.
   std::vector<Digest> endings;
@@ -24,9 +24,14 @@ struct StepDraft {
 
 // Of a declared run's step.
 StepDraft draft_blocks(const Declaration& declaration, StepIndex step, std::span<const PackedRecord> records);
-// `parts` are those that count, in slot order, and `sum` has them all.
+// Adds the step's packs to a sum that has none. It is told how much memory the draft has so far.
+using SumPacks = std::function<Result<>(StepSum& sum, uint64_t drafted_bytes)>;
+
+// `parts` are those that count, in slot order, and `sum` has them all. If its range ends early, it is
+// replaced by those of the following ranges in turn.
 Result<StepDraft> draft_whole_step(const Declaration& declaration, StepIndex step,
-                                   std::span<const PackedRecord> parts, const StepSum& sum);
+                                   std::span<const PackedRecord> parts, StepSum& sum,
+                                   const SumPacks& sum_packs = {});
 
 // The index file of an analysed whole step. Completes the manifest, which then names it.
 Buffers finish_index(Manifest& manifest, IndexDraft index, std::string file_name);

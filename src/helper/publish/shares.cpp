@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/analysis/pictures/pictures.hpp"
 #include "common/format/layout.hpp"
 
 namespace tp {
@@ -45,8 +46,11 @@ void name_later_boxes(std::span<AnalysisShare> shares) {
 
 }  // namespace
 
-bool is_one_share(const FieldSpec& spec, const FieldResult& field) {
-  return cost_of(spec, field.blocks) <= kLeastShareBytes;
+std::optional<uint64_t> memory_to_merge(const FieldSpec& pass, const FieldResult& field) {
+  constexpr uint64_t kFeatureBytesOfACell = 64;  // Every other one may be a region.
+  if (!pass.plugins.empty() || cost_of(pass, field.blocks) > kLeastShareBytes) return std::nullopt;
+  return 4 * memory_of(field.stats) + (pass.pictures ? analysis::memory_of_pictures(pass) : 0) +
+         (pass.features_above ? cells_counted(field.stats) * kFeatureBytesOfACell : 0);
 }
 
 std::vector<AnalysisShare> share_out(const Declaration& declaration, const Manifest& manifest,

@@ -10,6 +10,7 @@ namespace tp {
 // They depend on the step alone, and not on the pool, so neither does whether an analysis keeps its limits.
 std::vector<AnalysisShare> share_out(const Declaration& declaration, const Manifest& manifest,
                                      const FieldResult& field);
-bool is_one_share(const FieldSpec& spec, const FieldResult& field);
+// The most that a pass's merge holds. Nothing for a plug-in or several shares, which have only their limits.
+std::optional<uint64_t> memory_to_merge(const FieldSpec& pass, const FieldResult& field);
 
 }  // namespace tp

@@ -30,15 +30,57 @@ std::optional<TilingFault> compare_levels(uint32_t coarse_level, const FieldTota
                                   type_text(other.spec.dtype), other.spec.rank(), fine_level));
 }
 
+void end_range_at(StepSum& sum, std::string name) {
+  if (!sum.range.has(name)) return;
+  for (auto field = sum.fields.lower_bound({name, 0}); field != sum.fields.end();
+       field = sum.fields.erase(field))
+    sum.field_bytes -= field->second.bytes;
+  sum.range.until = std::move(name);
+}
+
+void add_attributes(StepSum& sum, uint32_t seat, const std::string& owner, Attributes given) {
+  while (!given.empty() && sum.attribute_bytes <= kMaxAttributeBytes) {
+    Attributes one;
+    auto& [name, value] = *one.insert(given.extract(given.begin())).position;
+    size_t& largest = sum.attribute_sizes[{owner, name}];
+    if (const size_t size = size_in_bytes(one); size > largest)
+      sum.attribute_bytes += size - std::exchange(largest, size);
+    sum.attributes[{owner, name}].add({seat, std::move(value)}, std::equal_to<>());
+  }
+}
+
+// With those of earlier ranges.
+std::pair<size_t, uint64_t> count_names_and_arrays(const StepSum& sum) {
+  std::pair counts(sum.names_before, sum.arrays_before);
+  for (std::string_view last; const auto& [key, total] : sum.fields) {
+    counts.first += std::exchange(last, key.first) != key.first ? 1 : 0;
+    counts.second += total.boxes;
+  }
+  return counts;
+}
+
 }  // namespace
 
 void StepSum::add(SummedPack pack) {
   auto owned = std::make_unique<SummedPack>(std::move(pack));
   PartSum& sum = owned->sum;
-  for (FieldSum& field : sum.fields) {
+  if (sum.rest) end_range_at(*this, *sum.rest);
+  for (FieldSum& field : std::exchange(sum.fields, {})) {
+    if (!range.has(field.name)) continue;
     FieldTotal& total = fields[{field.name, field.level}];
     uint32_t seat = UINT32_MAX;
-    for (const PartBoxes& entry : sum.rosters[field.roster]) seat = std::min(seat, owned->seat(entry.part));
+    for (const PartBoxes& entry : sum.rosters[field.roster]) {
+      seat = std::min(seat, owned->seat(entry.part));
+      total.boxes += sum.layouts[entry.layout].size();
+    }
+    const auto merged_bytes = [&] {
+      if (total.terms.empty()) return uint64_t{0};
+      const auto& other = total.value.dissent();
+      return sizeof total + memory_of(total.stats) + total.value.first().second.size() +
+             (other ? other->second.size() : 0);
+    };
+    field_bytes -= total.bytes;
+    total.bytes -= merged_bytes();
     FieldKind form{field.kind, sum.forms[field.form]};
     form.spec.name = field.name;
     form.spec.units = field.units;
@@ -48,19 +90,37 @@ void StepSum::add(SummedPack pack) {
     total.value.add({seat, std::exchange(field.value, {})}, std::equal_to<>());
     total.stats.merge(std::exchange(field.stats, {}));
     total.error = std::max(total.error, field.error);
-    total.terms.emplace_back(packs.size(), &field);
+    total.terms.emplace_back(packs.size(), std::make_unique<FieldSum>(std::move(field)));
+    total.bytes += merged_bytes() + memory_of(*total.terms.back().second);
+    field_bytes += total.bytes;
   }
+  while (field_bytes > range.most_bytes && fields.begin()->first.first != fields.rbegin()->first.first)
+    end_range_at(*this, fields.rbegin()->first.first);
   for (GivenAttributes& given : std::exchange(sum.attributes, {})) {
-    for (auto& [owner, named] : given.attributes) {
-      for (auto& [name, value] : named)
-        attributes[{owner, name}].add({owned->seat(given.part), std::move(value)}, std::equal_to<>());
-    }
+    if (!range.from.empty()) break;
+    for (auto& [owner, named] : given.attributes)
+      add_attributes(*this, owned->seat(given.part), owner, std::move(named));
   }
+  for (const auto& layout : sum.layouts) layout_bytes += std::span(layout).size_bytes();
   packs.push_back(std::move(owned));
 }
 
+StepSum StepSum::next_range() const {
+  const auto [names, arrays] = count_names_and_arrays(*this);
+  return {{*range.until, std::nullopt, range.most_bytes}, names, arrays};
+}
+
+uint64_t StepSum::memory_to_draft() const {
+  uint64_t boxes = 0;
+  for (const auto& [key, total] : fields) boxes = std::max(boxes, total.boxes);
+  return field_bytes + layout_bytes + boxes * kBytesToArrangeABox;
+}
+
 std::optional<TilingFault> StepSum::find_disagreement() const {
-  size_t names = 0;
+  if (attribute_bytes > kMaxAttributeBytes) {
+    return TilingFault{fmt::format("its writers' attributes together have more than the limit of {} bytes",
+                                   kMaxAttributeBytes)};
+  }
   for (auto field = fields.begin(), coarsest = field; field != fields.end(); ++field) {
     const auto& [name, level] = field->first;
     const Testimony<FieldKind>& form = field->second.form;
@@ -70,13 +130,18 @@ std::optional<TilingFault> StepSum::find_disagreement() const {
                                       difference_between(form.first().second, form.dissent()->second)));
     }
     if (name != coarsest->first.first) coarsest = field;
-    names += coarsest == field ? 1 : 0;
     if (auto fault = compare_levels(coarsest->first.second, coarsest->second, level, field->second))
       return fault;
   }
+  const auto [names, arrays] = count_names_and_arrays(*this);
+  const char* how_many = range.until ? "at least " : "";
+  if (arrays > kMaxArraysInAStep) {
+    return TilingFault{fmt::format("its writers have {}{} arrays in all, and the limit is {}", how_many,
+                                   arrays, kMaxArraysInAStep)};
+  }
   if (names <= kMaxFieldsInAStep) return std::nullopt;
-  return TilingFault{
-      fmt::format("its writers have {} fields in all, and the limit is {}", names, kMaxFieldsInAStep)};
+  return TilingFault{fmt::format("its writers have {}{} fields in all, and the limit is {}", how_many, names,
+                                 kMaxFieldsInAStep)};
 }
 
 std::optional<TilingFault> find_number_clash(std::span<const PackedRecord> parts) {

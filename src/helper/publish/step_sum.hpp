@@ -6,11 +6,13 @@
 
 namespace tp {
 
+constexpr uint64_t kBytesToArrangeABox = 400;
+
 // The parts of one pack that count.
 struct SummedPack {
   std::string file;
   std::map<uint32_t, const PackEntry*> parts;  // By their positions in it.
-  PartSum sum;                                 // Once added, it has no statistics, values or attributes.
+  PartSum sum;                                 // Once added, it has no fields or attributes.
 
   [[nodiscard]] uint32_t seat(uint32_t part) const { return seat_of(parts.at(part)->header.slot); }
 };
@@ -50,15 +52,31 @@ struct FieldTotal {
   Testimony<std::string> value;
   Stats stats;
   double error = 0;
-  std::vector<std::pair<uint32_t, const FieldSum*>> terms;  // Each with its pack's position.
+  // Each with its pack's position. They have no statistics or values.
+  std::vector<std::pair<uint32_t, std::unique_ptr<const FieldSum>>> terms;
+  uint64_t boxes = 0;
+  uint64_t bytes = 0;  // Of memory.
 };
 
+// Of the fields in a range of names, which it shortens as they outgrow its bytes.
 struct StepSum {
+  NameRange range;
+  size_t names_before = 0;  // In earlier ranges.
+  uint64_t arrays_before = 0;
   std::vector<std::unique_ptr<const SummedPack>> packs;
   std::map<std::pair<std::string, uint32_t>, FieldTotal> fields;                   // By name and level.
   std::map<std::pair<std::string, std::string>, Testimony<Attribute>> attributes;  // By field and name.
 
+  std::map<std::pair<std::string, std::string>, size_t> attribute_sizes;  // Of the largest value of each.
+  uint64_t attribute_bytes = 0;  // Their total. No further attribute is kept once it is past the limit.
+  uint64_t field_bytes = 0;
+  uint64_t layout_bytes = 0;
+
   void add(SummedPack pack);
+  // With no packs yet. This range must have an end.
+  [[nodiscard]] StepSum next_range() const;
+  // With the arranging of its largest field, which cannot be done in pieces.
+  [[nodiscard]] uint64_t memory_to_draft() const;
   // Why the step can never be published, if that shows without a look at its boxes.
   [[nodiscard]] std::optional<TilingFault> find_disagreement() const;
 };

@@ -15,40 +15,65 @@ namespace tp {
 namespace {
 
 constexpr size_t kSumsAtOnce = 8;
+constexpr uint64_t kMostBytesBeingSummed = uint64_t{192} << 20;
+constexpr uint64_t kMostBytesOfARange = uint64_t{96} << 20;
 
 // Workers share it, since they may outlive the task that started them.
 struct Gathering {
   RunRef run;
   StepIndex step = 0;
   std::vector<PackedRecord> parts;
-  StepSum sum;
+  std::shared_ptr<Trial> trial;
+  StepSum sum{{.most_bytes = kMostBytesOfARange}};
+  std::vector<SummedPack> packs;  // With no sums.
+  uint64_t part_bytes = 0;
 };
 
-Result<SummedPack> read_summed_pack(Store& store, const std::shared_ptr<Gathering>& gathering,
-                                    SummedPack pack) {
+std::vector<const PackEntry*> parts_in(const SummedPack& pack) {
   std::vector<const PackEntry*> parts;
   parts.reserve(pack.parts.size());
   for (const auto& [position, part] : pack.parts) parts.push_back(part);
+  return parts;
+}
+
+Result<SummedPack> read_summed_pack(Store& store, const std::shared_ptr<Gathering>& gathering,
+                                    SummedPack pack, const NameRange& range) {
   const std::string key = layout::step_file(gathering->run->declaration.id, gathering->step, pack.file);
-  return read_part_sum(store, key, parts).map([&](PartSum&& sum) {
+  return read_part_sum(store, key, parts_in(pack), range).map([&](PartSum&& sum) {
     pack.sum = std::move(sum);
     return std::move(pack);
   });
 }
 
-std::monostate add_summed_pack(Store& /*store*/, const std::shared_ptr<Gathering>& gathering,
-                               const std::shared_ptr<SummedPack>& pack) {
+Result<> add_summed_pack(Store& store, const std::shared_ptr<Gathering>& gathering,
+                         const std::shared_ptr<SummedPack>& pack, uint64_t drafted_bytes) {
   gathering->sum.add(std::move(*pack));
-  return {};
+  return gathering->trial->allow(store,
+                                 gathering->part_bytes + drafted_bytes + gathering->sum.memory_to_draft());
 }
 
 // It frees its input too, which would take too long on the loop.
-Result<StepDraft> draft_gathered(Store& /*store*/, const std::shared_ptr<Gathering>& gathering) {
-  const Gathering all = std::move(*gathering);
-  return draft_whole_step(all.run->declaration, all.step, all.parts, all.sum);
+Result<StepDraft> draft_gathered(Store& store, const std::shared_ptr<Gathering>& gathering) {
+  const auto sum_packs = [&](const StepSum& sum, uint64_t drafted_bytes) -> Result<> {
+    for (const SummedPack& pack : gathering->packs) {
+      Result<> added = read_summed_pack(store, gathering, pack, sum.range).and_then([&](SummedPack&& read) {
+        return add_summed_pack(store, gathering, std::make_shared<SummedPack>(std::move(read)),
+                               drafted_bytes);
+      });
+      if (!added) return added;
+    }
+    return {};
+  };
+  Result<StepDraft> draft = draft_whole_step(gathering->run->declaration, gathering->step, gathering->parts,
+                                             gathering->sum, sum_packs);
+  gathering->sum = {};
+  gathering->packs.clear();
+  gathering->parts.clear();
+  return draft;
 }
 
-Buffers finish_draft(Store& /*store*/, const std::shared_ptr<StepDraft>& draft, const std::string& name) {
+Result<Buffers> finish_draft(Store& /*store*/, const std::shared_ptr<StepDraft>& draft,
+                             const std::string& name) {
   return finish_index(draft->manifest, std::move(draft->index), name);
 }
 
@@ -65,23 +90,46 @@ Result<> put_index(Store& store, const StepName& step, const std::string& name, 
 }  // namespace
 
 Task<Result<StepDraft>> read_whole_step(Node& node, RunRef run, StepIndex step,
-                                        std::vector<PackedRecord> parts) {
-  const auto gathering = std::make_shared<Gathering>(Gathering{std::move(run), step, std::move(parts)});
-  std::map<std::string, std::map<uint32_t, const PackEntry*>> packs;
-  for (const PackedRecord& part : gathering->parts)
-    packs[part.file][part.entry.spread->position] = &part.entry;
-  std::deque<Inbox<Result<SummedPack>>> reading;
+                                        std::vector<PackedRecord> parts, std::shared_ptr<Trial> trial) {
+  const auto gathering =
+      std::make_shared<Gathering>(Gathering{std::move(run), step, std::move(parts), std::move(trial)});
+  std::map<std::string, std::map<uint32_t, const PackEntry*>> by_file;
+  for (const PackedRecord& part : gathering->parts) {
+    by_file[part.file][part.entry.spread->position] = &part.entry;
+    gathering->part_bytes +=
+        memory_of(part.entry.header) + std::span(part.entry.spread->chunk_offsets).size_bytes();
+  }
+  std::vector<SummedPack>& packs = gathering->packs;
+  for (auto& [file, entries] : by_file) packs.push_back({file, std::move(entries)});
+  std::deque<std::pair<Inbox<Result<SummedPack>>, uint64_t>> reading;
+  uint64_t bytes_in_use = 0;
   for (auto next = packs.begin(); next != packs.end() || !reading.empty(); reading.pop_front()) {
     for (; next != packs.end() && reading.size() < kSumsAtOnce; ++next) {
-      reading.push_back(
-          node.in_store(Lane::kPublish, read_summed_pack, gathering, SummedPack{next->first, next->second}));
+      const NameRange& range = gathering->sum.range;
+      const uint64_t bytes = memory_to_sum(parts_in(*next), range);
+      if (!reading.empty() && bytes_in_use + bytes > kMostBytesBeingSummed) break;
+      bytes_in_use += bytes;
+      reading.emplace_back(node.in_store(Lane::kPublish, read_summed_pack, gathering, *next, range), bytes);
     }
-    Result<SummedPack> read = co_await reading.front();
+    bytes_in_use -= reading.front().second;
+    Result<SummedPack> read = co_await reading.front().first;
     if (!read) co_return fail(read.error());
     const auto pack = std::make_shared<SummedPack>(std::move(*read));
-    co_await node.in_store(Lane::kPublish, add_summed_pack, gathering, pack);
+    const Result<> added =
+        co_await node.in_store(Lane::kPublish, add_summed_pack, gathering, pack, uint64_t{0});
+    if (!added) co_return fail(added.error());
   }
   co_return co_await node.in_store(Lane::kPublish, draft_gathered, gathering);
+}
+
+uint64_t memory_to_draft(std::span<const PackedRecord> parts) {
+  constexpr uint64_t kBytesForOneOfATable = 10;
+  uint64_t bytes = 0;
+  for (const PackedRecord& part : parts) {
+    const std::vector<StoredChunk>& chunks = part.entry.header.chunks;
+    bytes += kBytesForOneOfATable * chunks.front().size + kBytesToArrangeABox * chunks.size();
+  }
+  return bytes;
 }
 
 Task<Result<>> write_whole_step(Node& node, StepName step, StepDraft& draft) {
@@ -96,8 +144,9 @@ Task<Result<>> write_whole_step(Node& node, StepName step, StepDraft& draft) {
       StepDraft{.manifest = std::move(draft.manifest), .index = std::move(draft.index)});
   const std::string name =
       fmt::format("{}{:016x}.index", prefix_of(node.self.incarnation), node.loop.random());
-  const Buffers file = co_await node.in_store(Lane::kPublish, finish_draft, finishing, name);
-  node.in_store(written, Lane::kPublish, put_index, step, name, file);
+  const Result<Buffers> file = co_await node.in_store(Lane::kPublish, finish_draft, finishing, name);
+  if (!file) co_return fail(file.error());
+  node.in_store(written, Lane::kPublish, put_index, step, name, *file);
   for (int awaited = has_attributes ? 3 : 2; awaited > 0; --awaited) {
     const Result<> done = co_await written;
     if (!done) co_return done;

@@ -156,6 +156,13 @@ class PictureReducer final : public Reducer {
 
 }  // namespace
 
+uint64_t memory_of_pictures(const FieldSpec& field) {
+  constexpr uint64_t kBytesOfABin = 72;  // Its total, and a share's sum and count, packed and unpacked.
+  uint64_t bytes = 0;
+  for (const View& view : views_of(field, {})) bytes += cells_in(view.shape.bins()) * kBytesOfABin;
+  return bytes;
+}
+
 std::unique_ptr<Mapper> picture_mapper(const FieldSpec& field, const Stats& stats) {
   return std::make_unique<PictureMapper>(field, stats);
 }
