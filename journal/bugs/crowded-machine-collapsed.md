@@ -25,3 +25,10 @@
 
 **Cost.** Ranks still leave a dead or stopped uplink within 0.5 s. But with over 256 ranks, one that spins or is frozen is left only after 0.5 s for each 256, rounded up to a power of two. Their reasons for BUSY are as much older.
 A machine that is far overloaded sends its records unshrunk.
+
+Timed alternately on an idle machine, three runs each:
+
+| | IN_DOUBT | Slowest answer | Worst stall |
+|---|---|---|---|
+| 78f7a6a9 | 28 to 999 | 1.9 to 2.1 s | 3.8 to 3.9 s |
+| 59ac0c5c | 0 | 1.3 to 1.5 s | 2.8 to 3.4 s |
