@@ -81,6 +81,25 @@ def shared_pool(make_module_pool):
 
 
 @pytest.fixture
+def connect():
+    """connect(pool file, **options) gives a connection that is dropped after the test, with all it holds.
+
+    By default it has an uplink of its own, as on another machine.
+    """
+    import tidepool  # Only now is it on the path.
+    clients = []
+
+    def make(file, uplink="private", **options):
+        clients.append(tidepool.connect(str(file), uplink=uplink, **options))
+        return clients[-1]
+
+    yield make
+    for client in clients:
+        with contextlib.suppress(tidepool.Error):
+            client.close(timeout=0)
+
+
+@pytest.fixture
 def cluster(tmp_path):
     """A pool made with `init`, whose three seeds are running."""
     with contextlib.closing(Cluster(tmp_path / "site")) as made:

@@ -40,3 +40,15 @@ def make_drill(tmp_path):
 def drill(make_drill):
     """Five helpers under the usual load."""
     return make_drill().start_usual_load()
+
+
+@pytest.fixture
+def make_site(make_drill):
+    """make_site(helpers, **options of Site.boot). They join one by one, so `running()` is oldest first."""
+    def make(helpers, **options):
+        site = make_drill(1, **options).site
+        for _ in range(helpers - 1):
+            site.grow(1)
+        return site
+
+    return make

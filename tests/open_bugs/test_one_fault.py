@@ -6,17 +6,14 @@ import subprocess
 import sys
 import time
 
-import numpy as np
-
 import tidepool
 from faults.rig.shim import Call
 from open_bugs.expecting import BugShown, expect, expect_soon, open_bug
-from open_bugs.loads import KIB, MIB, Noise, steps_of, write_step
 from support.bucket import serve_bucket
 from support.etcd import set_space_alarm
 from support.processes import wait_until
+from support.sized_runs import KIB, Noise, write_step
 from support.writing import paused, published
-from usage.users import bytes_in
 
 SEND_AGAIN = """
 import os, signal, sys, tidepool
@@ -36,51 +33,6 @@ sim.flush()
 
 def lose_store(site, helper):
     helper.shim.set(Call.ANY_FILE | Call.STAT, site.store, error=errno.EIO)
-
-
-@open_bug("nobody tells it that its records were rebuilt and stored")
-def test_a_helper_with_stripes_on_a_failed_disk_drains(make_site, connect):
-    site, steps, blocks = make_site(5), 24, 25  # Each helper holds more than its cache does.
-    run = Noise(connect(site.file), blocks, MIB)
-    for step in range(steps):
-        run.save(step, range(1, blocks))
-    victim = max({*site.running()} - {*site.ledger_members("jet")}, key=lambda helper: bytes_in(helper.dir))
-    victim.shim.set(Call.READ | Call.WRITE | Call.SYNC, ".seg", error=errno.EIO)
-    for step in range(steps):
-        run.save(step)
-    victim.signal(signal.SIGTERM)
-    expect_soon(lambda: not victim.running(), 20, "the drain")
-    victim.await_drained()
-
-
-@open_bug("only the oldest helper hands out upkeep")
-def test_steps_expire_while_the_oldest_helper_lacks_the_store(make_site, connect):
-    site = make_site(4)
-    sim = connect(site.file).open("jet", writer=0, writers=1)
-    for number in range(3):
-        write_step(sim, number)
-    sim.finish(2, 60)
-    wait_until(tidepool.results(site.store)["jet"].closed, 60, "the run to close")
-    lose_store(site, site.running()[0])
-    site.run("expire", "jet", "--keep-last", 1)
-    expect_soon(lambda: steps_of(site) == [2], 15, "two steps to expire")
-
-
-@open_bug("a window is given up when one helper has failed a share three times")
-def test_a_large_window_is_published_while_one_helper_lacks_the_store(make_site, connect):
-    site, boxes, box = make_site(3), 64, np.zeros((128, 128, 128), "float32")
-    sim = connect(site.file).open("jet", writer=0, writers=1)
-    for number in range(4):
-        if number == 3:
-            published(site, "jet", 2)
-            lose_store(site, site.running()[-1])
-        with sim.step(number) as step:
-            for index in range(boxes):
-                step.put("u", box, start=(128 * index, 0, 0), shape=(128 * boxes, 128, 128), abs_error=1e-3,
-                         mean_over=4, variance_over=4)
-        sim.flush(timeout=120)
-    published(site, "jet", 3)
-    expect_soon(lambda: steps_of(site, "jet.over4"), 20, "the window")
 
 
 @open_bug("after a move, only the store has the number of a writer's last step")

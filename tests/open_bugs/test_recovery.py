@@ -12,9 +12,9 @@ from cli.test_killed_release import OLD, unpacked
 from faults.rig.members import HELPER_PORT
 from faults.rig.shim import Call, Shim
 from open_bugs.expecting import expect, expect_soon, open_bug
-from open_bugs.loads import KIB, Noise, steps_of, write_step
 from support.build import run_program
 from support.processes import wait_until
+from support.sized_runs import KIB, Noise, steps_of, write_step
 from support.writing import published
 
 TIME_OPEN = """

@@ -11,9 +11,9 @@ import numpy as np
 
 import tidepool
 from open_bugs.expecting import expect, expect_soon, open_bug
-from open_bugs.loads import KIB, MIB, Noise, steps_of, write_step
 from support.bucket import serve_bucket
 from support.build import BUILD, run_program
+from support.sized_runs import KIB, MIB, Noise, steps_of, write_step
 from support.writing import paused, published
 from usage.users import bytes_in
 

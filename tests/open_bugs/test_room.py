@@ -11,8 +11,8 @@ import tidepool
 from faults.rig.shim import Call
 from faults.test_space import small_disk, step_ballast
 from open_bugs.expecting import expect, expect_soon, open_bug
-from open_bugs.loads import KIB, MIB, Noise, random_words, steps_of, write_step
 from support.processes import is_running, wait_until
+from support.sized_runs import KIB, MIB, Noise, random_words, steps_of, write_step
 from support.writing import published
 from usage.users import bytes_in
 
