@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from open_bugs.expecting import expect, expect_soon, open_bug
-from open_bugs.whole_steps import Simulation
+from support.whole_steps import Simulation
 from support.dashboard import await_text, running_browser, running_dashboard, text_of
 from writer.ranks import run
 

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from open_bugs import whole_steps
 from open_bugs.expecting import expect, open_bug
+from support import whole_steps
 from support.build import BUILD, run_program
 from support.writing import published
 

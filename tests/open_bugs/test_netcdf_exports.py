@@ -4,8 +4,8 @@ import netCDF4
 import numpy as np
 import xarray
 
-from open_bugs import whole_steps
 from open_bugs.expecting import expect, open_bug
+from support import whole_steps
 from support.build import run_program
 from support.writing import noise
 

@@ -4,8 +4,8 @@ import sys
 
 import numpy as np
 
-from open_bugs import whole_steps
 from open_bugs.expecting import expect, open_bug
+from support import whole_steps
 from support import paraview
 from support.build import ROOT, run_program
 from support.exports import read_series

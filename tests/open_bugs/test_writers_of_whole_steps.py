@@ -3,8 +3,8 @@
 import numpy as np
 
 import tidepool
-from open_bugs import whole_steps
 from open_bugs.expecting import expect, expect_soon, open_bug
+from support import whole_steps
 from support.processes import wait_until
 from support.writing import published
 
