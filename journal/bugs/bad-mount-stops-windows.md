@@ -5,9 +5,12 @@
 **How it shows.** With one of three helpers' mounts gone, a window of 64 shares is begun again and again, and fails each time. Its snapshots
 are neither dropped nor expired meanwhile.
 
-**Cause.** By reading: the helper that fails at once is always free, so it gets a share again and again. `helper/upkeep/visitor.cpp` gives
+**Cause.** The helper that fails at once is always free, so it gets a share again and again. `helper/upkeep/visitor.cpp` gives
 the window up after three problems with one share, and keeps no finished ones.
 
-**Not fixed.** No fix has been tried.
+**Fix.** A helper that fails a share, or is silent, gets no other share of that window while any other helper is left. See
+[turns](../turns.md).
 
-**Test.** `test_a_large_window_is_published_while_one_helper_lacks_the_store` in `tests/open_bugs/test_one_fault.py` is expected to fail.
+**Test.** `test_a_large_window_is_published_while_one_helper_lacks_the_store` in `tests/faults/test_unable_helpers.py`.
+
+**Cost.** After one passing error, the rest of that window has one helper fewer.

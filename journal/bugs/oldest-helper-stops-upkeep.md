@@ -5,9 +5,12 @@
 **How it shows.** While the oldest helper's mount of the store fails, no new rule of expiry is carried out. While it is cut off from the
 other helpers but not from etcd, no window is published and nothing expires.
 
-**Cause.** By reading: only the oldest helper with a lease reads the notes and hands out upkeep (`helper/upkeep/dean.cpp`). It does not step
+**Cause.** Only the oldest helper with a lease reads the notes and hands out upkeep (`helper/upkeep/dean.cpp`). It does not step
 aside, and nobody stands in for it.
 
-**Not fixed.** No fix has been tried.
+**Fix.** The dean has deputies (`helper/upkeep/office.cpp`). Each failed visit goes to the next helper, and in the end to the dean itself. See
+[turns](../turns.md).
 
-**Test.** `test_steps_expire_while_the_oldest_helper_lacks_the_store` in `tests/open_bugs/test_one_fault.py` is expected to fail.
+**Test.** `test_steps_expire_while_the_oldest_helper_lacks_the_store` and the two after it in `tests/faults/test_unable_helpers.py`.
+
+**Cost.** Each deputy asks one question a second, and hears of each step of a run that has windows or expiry.

@@ -18,6 +18,7 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
       stripes_(node, journal),
       disk_watch_(node, journal, "records", [this] { return any_entry(); }),
       scrubber_(node, journal, holdings_, stripes_),
+      unreadable_(node, holdings_, disk_watch_, write_back_),
       presence_(node),
       write_back_(node, holdings_, stripes_, users, std::move(hooks.intake_load)),
       watchlist_(node, holdings_, write_back_),

@@ -6,6 +6,7 @@
 #include "helper/hold/rebuilder.hpp"
 #include "helper/hold/repair.hpp"
 #include "helper/hold/scrubber.hpp"
+#include "helper/hold/unreadable_records.hpp"
 #include "helper/node/disk_watch.hpp"
 
 namespace tp {
@@ -81,6 +82,7 @@ class Depot {
   Stripes stripes_;
   DiskWatch disk_watch_;
   Scrubber scrubber_;
+  UnreadableRecords unreadable_;
   Presence presence_;
   WriteBack write_back_;
   Watchlist watchlist_;

@@ -67,6 +67,7 @@ std::vector<HeldRef> Holdings::add(std::vector<Record> records, std::function<vo
     if (is_new) added.push_back(held);
     written.push_back(held);
     uncache(*held);
+    held->is_unreadable = false;
     held->head_checksum = checksum(encoded.front().span());
     entries.push_back(std::move(encoded));
     held->cached = std::make_unique<Record>(std::move(record));
@@ -126,6 +127,7 @@ Task<Loaded> Holdings::load(std::vector<HeldRef> records) {
     const Answer<Buffer> read = co_await reads;
     const HeldRef& held = records[read.from];
     if (Result<Record> record = read.result.and_then(decode_record)) {
+      held->is_unreadable = false;
       loaded.held.push_back(held);
       loaded.records.push_back(std::move(*record));
     } else if (record.error().code == Code::kCorrupt) {
@@ -134,7 +136,8 @@ Task<Loaded> Holdings::load(std::vector<HeldRef> records) {
       node_.count("record_damaged");
       give_up(held->step, {&held, 1}, {});
     } else {
-      loaded.unreadable.push_back(held);
+      held->is_unreadable = true;
+      failed_reads_.insert(held->step);
     }
   }
   co_return loaded;

@@ -36,7 +36,8 @@ struct Held {
   // A write that fails may still leave a file. So one record of each pack stays until a write has succeeded,
   // and looked at the step's folder, whatever other holders have stored.
   bool owes_tidying = false;
-  bool is_unsound = false;  // Its entry failed its last check.
+  bool is_unsound = false;     // Its entry failed its last check.
+  bool is_unreadable = false;  // The last attempt to load it failed.
   std::unique_ptr<Record> cached;
   uint64_t head_checksum = 0;  // Of what preceded the cached body when it was staged.
   std::optional<Journal::EntryId> entry;
@@ -63,7 +64,6 @@ std::map<Address, std::vector<RecordVersion>> by_partner(const Directory& direct
 struct Loaded {
   std::vector<HeldRef> held;
   std::vector<Record> records;
-  std::vector<HeldRef> unreadable;  // This time.
 };
 
 class Holdings {
@@ -81,6 +81,8 @@ class Holdings {
   // What a check of its entry has shown. The partners of an unsound one are told not to count on it.
   void note_check(const HeldRef& held, const Result<>& outcome);
   // Only if the record is synced.
+  // Since the last call.
+  std::set<StepName> take_steps_with_failed_reads() { return std::exchange(failed_reads_, {}); }
   void uncache(Held& held);
   // Only if the record is durable elsewhere, its step is published, or nobody was told that it is synced.
   void drop(const HeldRef& held);
@@ -146,6 +148,7 @@ class Holdings {
 
   Node& node_;
   Journal& journal_;
+  std::set<StepName> failed_reads_;
   uint64_t disk_limit_;
   uint64_t cache_limit_;
   bool recovered_ = false;

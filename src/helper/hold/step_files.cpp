@@ -105,6 +105,21 @@ Result<Buffer> read_body(Store& store, const PackedBody& body) {
   return std::exchange(among.bodies[body.position], {});
 }
 
+Result<std::set<RecordVersion>> find_safe(Store& store, const StepName& step,
+                                          const std::set<RecordVersion>& wanted) {
+  const Result<bool> published = tidy_if_published(store, step);
+  if (!published) return fail(published.error());
+  if (*published) return wanted;
+  return find_packed(store, step, wanted, {""}).map([&](const PackedBodies& packed) {
+    std::set<RecordVersion> safe;
+    for (const auto& [version, place] : packed) {
+      const Result<Buffer> body = read_body(store, place);
+      if (body && check_body(place.among->entries[place.position].header, {*body})) safe.insert(version);
+    }
+    return safe;
+  });
+}
+
 namespace {
 
 // Those that are intact.

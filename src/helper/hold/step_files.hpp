@@ -36,6 +36,9 @@ using PackedBodies = std::map<RecordVersion, PackedBody>;
 Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::set<RecordVersion>& wanted,
                                  const std::set<std::string>& prefixes);
 Result<Buffer> read_body(Store& store, const PackedBody& body);
+// Those of `wanted` that are durable and intact in some pack, or all if the step is published.
+Result<std::set<RecordVersion>> find_safe(Store& store, const StepName& step,
+                                          const std::set<RecordVersion>& wanted);
 
 // For a stripe that its holder left in the store: if the store has a parity for each of its records that it
 // lacks, rebuilds those of `missing` into a pack of this name. True if it did.

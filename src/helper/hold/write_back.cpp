@@ -287,7 +287,6 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   co_return written;
 }
 
-// Drops records that are durable in the store or published, and tells their other holders.
 void WriteBack::release(const StepName& step, std::span<const HeldRef> records) {
   for (auto& [address, versions] : by_partner(node_.directory, records))
     node_.rpc.tell(node_.peers.link(address), Stored{step, std::move(versions)});
@@ -358,6 +357,8 @@ Task<> WriteBack::answer_flush(StepName step, std::vector<HeldRef> awaited, Call
     co_await written_.until(moved + kFlushLimit);
     const size_t done = std::erase_if(awaited, is_gone);
     if (awaited.empty()) break;
+    if (std::ranges::all_of(awaited, [](const HeldRef& held) { return held->is_unreadable; }))
+      co_return caller.refuse({Code::kUnavailable, "its disk does not give the records back"});
     // Second holders would only add to the queue for a store that is slow but working.
     const auto pending = pending_.find(step);
     if (done > 0 || (pending != pending_.end() && pending->second.awaited && !pending->second.resting))

@@ -26,6 +26,8 @@ class WriteBack {
   std::vector<HeldRef> start_flush(const Flush& request);
   // The same, and answers it.
   void flush(const Flush& request, const Caller& caller);
+  // Drops records that are durable in the store or published, and tells their other holders.
+  void release(const StepName& step, std::span<const HeldRef> records);
   // Call it when the holdings have become crowded.
   void wake() { work_.notify(); }
   // Whether records could wait long for the store: it fails, hangs or has no room for them.
@@ -64,7 +66,6 @@ class WriteBack {
   Task<Result<>> write_pack(StepName step, std::vector<HeldRef> mine, bool awaited);
   void note_outcome(const StepName& step, const Result<>& written, bool awaited);
   void put_back(Pending& pending, std::span<const HeldRef> records);
-  void release(const StepName& step, std::span<const HeldRef> records);
   void on_stored(const Stored& notice, const Caller& caller);
   void on_still_packing(const StillPacking& question, const Caller& caller);
   Task<> answer_flush(StepName step, std::vector<HeldRef> awaited, Caller caller);

@@ -8,13 +8,14 @@ StepClock::StepClock(const StepAges& ages, Instant now) : run_(ages.run), fill_(
     steps_[step.index] = {now - step.first_ms * 1ms, now - step.last_ms * 1ms};
 }
 
-void StepClock::note(StepIndex step, size_t blocks, bool complete, Instant now) {
-  if (step < published_ || blocks == 0) return;
+bool StepClock::note(StepIndex step, size_t blocks, bool complete, Instant now) {
+  if (step < published_ || blocks == 0) return false;
   Step& known = steps_.try_emplace(step, Step{now, now}).first->second;
   known.complete = known.complete || complete;
-  if (std::exchange(known.blocks, blocks) >= blocks) return;
+  if (std::exchange(known.blocks, blocks) >= blocks) return false;
   last_block_ = known.last = now;
   known.timing = Timing::kSeen;
+  return true;
 }
 
 void StepClock::take_over(StepIndex step, size_t blocks, bool complete, Instant now) {

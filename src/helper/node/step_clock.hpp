@@ -14,7 +14,8 @@ class StepClock {
   StepClock(const StepAges& ages, Instant now);
 
   // The member has `blocks` votes in the step. A block that is sent again adds none, and changes no time.
-  void note(StepIndex step, size_t blocks, bool complete, Instant now);
+  // True if the step has gained a block.
+  bool note(StepIndex step, size_t blocks, bool complete, Instant now);
   // The same for votes that came with the ledger. Their age is unknown until inherit() tells it.
   void take_over(StepIndex step, size_t blocks, bool complete, Instant now);
   // From the clock of a former member.

@@ -66,8 +66,9 @@ bool Publisher::is_full(StepIndex step) const { return has_all_votes(*member_, *
 void Publisher::on_change(StepIndex step) {
   const StepIndex published = member_->acceptor().published();
   clock_.advance(published);
-  clock_.note(step, member_->acceptor().votes_in(step), is_full(step), node_.loop.now());
+  bool is_news = clock_.note(step, member_->acceptor().votes_in(step), is_full(step), node_.loop.now());
   if (std::exchange(oldest_, published) != published) {
+    is_news = true;
     stuck_ = false;
     note_assembling();
     learner_.stop_deferring();
@@ -77,7 +78,9 @@ void Publisher::on_change(StepIndex step) {
   }
   if (leading_ && step >= published && !is_full(step)) early_flush_.watch_filling(step);
   if (step == published) {
-    news_ = not_before_ = node_.loop.now();
+    // A vote that is cast again may bring a lost block back, but must not put a backup's turn off.
+    if (is_news) news_ = node_.loop.now();
+    not_before_ = node_.loop.now();
     back_off_ = 0ms;
     lost_since_.reset();
   } else if (leading_ && step > published && is_full(step)) {
@@ -103,10 +106,10 @@ Task<> Publisher::run() {
       co_await changed_.until(due);
       continue;
     }
-    const Instant news = news_;
+    const Instant last_vote = not_before_;
     const StepIndex step = oldest_;
     co_await publish_from(step);
-    if (news_ != news || oldest_ != step) continue;
+    if (not_before_ != last_vote || oldest_ != step) continue;
     back_off_ = std::clamp(back_off_ * 2, kStagger, learner_.defers() ? 2 * kStagger : kLongestBackOff);
     not_before_ = node_.loop.now() + back_off_;
   }
@@ -149,10 +152,10 @@ bool Publisher::may_prepare(StepIndex step) const {
           (quiet_for(step) >= kStagger && procession_->next_at(Procession::Gate::kComplete) == step));
 }
 
-// It may hang in an older step, which must not make the others defer.
+// The others must not defer to one that hangs in an older step, or has failed at this one before.
 void Publisher::note_assembling() {
   const bool is_at_it =
-      !under_way_.empty() && under_way_.front().step == oldest_ &&
+      member_->notes().problem.message.empty() && !under_way_.empty() && under_way_.front().step == oldest_ &&
       procession_->next_at(procession_->has(oldest_) ? Procession::Gate::kComplete
                                                      : Procession::Gate::kVisible) > oldest_;
   member_->handle(member_event::Assembling{is_at_it});

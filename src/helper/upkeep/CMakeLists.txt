@@ -1,1 +1,1 @@
-tidepool_module(upkeep tp_reader tp_publish)
+tidepool_module(upkeep tp_reader tp_publish tp_relay)

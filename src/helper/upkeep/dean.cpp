@@ -8,78 +8,90 @@ constexpr Duration kLongestBetweenListings = std::chrono::minutes(5);
 constexpr size_t kVisitsForAHelper = 4;
 constexpr size_t kMostVisits = 256;
 
-std::optional<std::string> read_change(Store& store) {
+// Empty if nobody has ever set a rule.
+Result<std::string> read_change(Store& store) {
   const Result<Buffer> bytes = store.read_all(kUpkeepChanged);
-  return bytes ? std::optional(std::string(bytes->text())) : std::nullopt;
+  if (!bytes && bytes.error().code != Code::kNotFound) return fail(bytes.error());
+  return bytes ? std::string(bytes->text()) : "";
 }
 
 Result<std::vector<StoreEntry>> list_notes(Store& store) { return store.list(kUpkeepNotes); }
 
 }  // namespace
 
-Dean::Dean(Node& node) : node_(node), took_office_(node.loop), changed_(node.loop) {
+Dean::Dean(Node& node)
+    : node_(node),
+      took_office_(node.loop),
+      changed_(node.loop),
+      office_(
+          node, [this] { return is_able(); }, [this] { take_office(); }) {
   node_.serve(this, &Dean::on_news);
   node_.directory.observe([this] { on_directory(); });
   scope_.spawn(watch_store());
   scope_.spawn(hand_out());
 }
 
-bool Dean::is_dean() const {
-  const auto& helpers = node_.directory.by_age();
-  return !helpers.empty() && helpers.front()->identity.incarnation == node_.self.incarnation;
+bool Dean::is_able() const { return node_.loop.now() < store_works_until_ && !is_unheard_; }
+
+void Dean::take_office() {
+  next_listing_ = {};
+  between_listings_ = kRulePoll;
+  store_works_until_ = node_.loop.now() + kPatience;
+  is_unheard_ = false;
+  rota_.wake_all(node_.loop.now());
+  took_office_.ring();
+  changed_.ring();
 }
 
 void Dean::note_published(const RunId& run) {
-  const auto& helpers = node_.directory.by_age();
-  if (!helpers.empty()) node_.rpc.tell(node_.peers.link(helpers.front()->identity.address), StepNews{run});
+  for (const Identity& helper : office_.line())
+    node_.rpc.tell(node_.peers.link(helper.address), StepNews{run});
 }
 
 void Dean::on_news(const StepNews& news, const Caller& /*caller*/) {
+  if (!is_dean()) return;
   rota_.wake(note_name(news.run), news.run, node_.loop.now());
   changed_.ring();
 }
 
 // A run that opens may have got a note, and one that closes may have a last window.
 void Dean::on_directory() {
-  if (std::exchange(was_dean_, is_dean()) != is_dean()) took_office_.ring();
   if (!is_dean()) return;
   for (const RunId& id : node_.directory.changed_runs()) {
     const std::string note = note_name(id);
     const RunRef run = node_.directory.run(id);
     if (rota_.has(note) ||
-        (run && (asks_for_upkeep(run->declaration) || (has_rules_ && !run->owner.empty()))))
+        (run && (asks_for_upkeep(run->declaration) || (!last_change_.empty() && !run->owner.empty()))))
       rota_.wake(note, std::nullopt, node_.loop.now());
   }
   changed_.ring();
 }
 
 Task<> Dean::watch_store() {
-  std::optional<std::string> seen;
-  Duration between = kRulePoll;
-  for (Instant next_listing;;
-       co_await took_office_.until(is_dean() ? node_.loop.now() + kRulePoll : Instant::max())) {
-    if (!is_dean()) {
-      next_listing = {};
-      between = kRulePoll;
-      continue;
-    }
-    const std::optional<std::string> change = co_await node_.in_store(Lane::kControl, read_change);
-    if (change && change != seen) {
-      seen = change;
-      has_rules_ = true;
-      next_listing = {};
-      rota_.wake_all(node_.loop.now());
-    }
-    if (node_.loop.now() < next_listing) continue;
-    const Result<std::vector<StoreEntry>> notes = co_await node_.in_store(Lane::kControl, list_notes);
-    changed_.ring();
-    if (!notes) continue;
-    for (const StoreEntry& note : *notes) {
-      if (note.is_file_ending("")) rota_.add(note.name, node_.loop.now());
-    }
-    next_listing = node_.loop.now() + between;
-    between = std::min(2 * between, kLongestBetweenListings);
+  for (;; co_await took_office_.until(is_dean() ? node_.loop.now() + kRulePoll : Instant::max())) {
+    if (!is_dean()) continue;
+    const bool works = co_await read_notes();
+    store_works_until_ = node_.loop.now() + (works ? kRulePoll + kPatience : 0s);
   }
+}
+
+Task<bool> Dean::read_notes() {
+  const Result<std::string> change = co_await node_.in_store(Lane::kControl, read_change);
+  if (change && !change->empty() && *change != last_change_) {
+    last_change_ = *change;
+    next_listing_ = {};
+    rota_.wake_all(node_.loop.now());
+  }
+  if (node_.loop.now() < next_listing_) co_return change.has_value();
+  const Result<std::vector<StoreEntry>> notes = co_await node_.in_store(Lane::kControl, list_notes);
+  changed_.ring();
+  if (!notes) co_return false;
+  for (const StoreEntry& note : *notes) {
+    if (note.is_file_ending("")) rota_.add(note.name, node_.loop.now());
+  }
+  next_listing_ = node_.loop.now() + between_listings_;
+  between_listings_ = std::min(2 * between_listings_, kLongestBetweenListings);
+  co_return change.has_value();
 }
 
 Task<> Dean::hand_out() {
@@ -94,18 +106,22 @@ Task<> Dean::hand_out() {
   }
 }
 
-// By rendezvous hashing, so that a new dean picks the helper that may be at it already.
+// By rendezvous hashing, so that a new dean picks the helper that may be at it already. Each failure picks
+// the next in that order, which ends with the dean itself.
 Task<> Dean::send(Rota::Assignment assignment) {
   const auto score = [&](const HelperEntry* helper) {
     const Incarnation other = helper->identity.incarnation;
     return other == node_.self.incarnation
                ? 0
-               : checksum(bytes_of(assignment.note), static_cast<uint64_t>(other) + assignment.failures);
+               : checksum(bytes_of(assignment.note), static_cast<uint64_t>(other));
   };
+  std::vector<const HelperEntry*> order = node_.directory.ring();
+  const auto chosen = order.begin() + static_cast<ptrdiff_t>(assignment.failures % order.size());
+  std::ranges::nth_element(order, chosen, std::greater(), score);
   const Inbox<Answer<VisitReport>> answers(node_.loop);
-  node_.ask(std::ranges::max(node_.directory.ring(), {}, score)->identity.address,
-            VisitRun{assignment.note, assignment.run}, kPatience, answers);
+  node_.ask((*chosen)->identity.address, VisitRun{assignment.note, assignment.run}, kPatience, answers);
   const Answer<VisitReport> answer = co_await answers;
+  is_unheard_ = !answer.result;
   rota_.give_back(
       assignment.note,
       answer.result ? *answer.result

@@ -1,9 +1,10 @@
-// The pool's oldest active helper is its dean. It alone lists the notes, and sends each run's visits to
-// another helper. Two deans at once, or none for a while, cost only time.
+// The pool's dean lists the notes, and sends each run's visits to another helper.
+// Two deans at once, or none for a while, cost only time.
 #pragma once
 
 #include "helper/node/node.hpp"
 #include "helper/upkeep/messages.hpp"
+#include "helper/upkeep/office.hpp"
 #include "helper/upkeep/rota.hpp"
 
 namespace tp::upkeep {
@@ -21,19 +22,26 @@ class Dean {
   }
 
  private:
-  [[nodiscard]] bool is_dean() const;
+  [[nodiscard]] bool is_dean() const { return office_.is_held(); }
+  [[nodiscard]] bool is_able() const;
+  void take_office();
   void on_directory();
   void on_news(const StepNews& news, const Caller& caller);
   Task<> watch_store();
+  Task<bool> read_notes();
   Task<> hand_out();
   Task<> send(Rota::Assignment assignment);
 
   Node& node_;
   Rota rota_;
-  bool was_dean_ = false;
-  bool has_rules_ = false;  // Somebody has set one in this store.
+  Instant next_listing_;
+  Duration between_listings_{0};
+  Instant store_works_until_;
+  bool is_unheard_ = false;  // Its last visit got no answer.
+  std::string last_change_;  // Of the rules.
   Bell took_office_;
   Bell changed_;
+  Office office_;
   Scope scope_;
 };
 

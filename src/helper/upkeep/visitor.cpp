@@ -22,6 +22,18 @@ struct Visitor::Spread {
   Result<WindowResult> total;
   uint64_t next_helper = 0;
   std::string owner;
+  std::set<Address>
+      shunned;  // They have failed a share, or been silent. Those that fail at once are always free.
+
+  Address choose_helper(const Node& node) {
+    const auto& ring = node.directory.ring();
+    for (size_t passed = 0; !ring.empty(); ++passed) {
+      if (passed == ring.size()) shunned.clear();
+      const Address& address = ring[next_helper++ % ring.size()]->identity.address;
+      if (!shunned.contains(address)) return address;
+    }
+    return node.self.address;
+  }
 };
 
 Visitor::Visitor(Node& node, UserMeter& users) : node_(node), users_(users) {
@@ -98,14 +110,14 @@ Task<> Visitor::place(ComputeShare request, Spread& spread) {
   int problems = 0;
   int silences = 0;
   for (Duration pause = kFirstPause; spread.total; pause = std::min(2 * pause, kLongestPause)) {
-    const auto& ring = node_.directory.ring();
-    node_.ask(ring.empty() ? node_.self.address : ring[spread.next_helper++ % ring.size()]->identity.address,
-              request, kPatience, answers);
+    const Address helper = spread.choose_helper(node_);
+    node_.ask(helper, request, kPatience, answers);
     Answer<ComputeShare::Reply> answer = co_await answers;
     Result<ComputeShare::Reply>& reply = answer.result;
     if (reply && reply->result) users_.note_taken(spread.owner, reply->result->stored_bytes);
     if (!spread.total) break;
     if (reply && reply->result) co_return merge_into(*spread.total, std::move(*reply->result));
+    if (!reply || !reply->problem.empty()) spread.shunned.insert(helper);
     if (!reply && ++silences == kMostSilences) spread.total = fail(reply.error());
     if (reply && !reply->problem.empty() && ++problems == kMostProblems)
       spread.total = fail(Code::kUnavailable, "{}", reply->problem);
