@@ -1,11 +1,11 @@
-# A large nodal box overlaps a neighbour that is only the last layer
+# A large nodal box overlapped a neighbour that is only the last layer
 
-**Found by** a tester of the fixes.
+**Found** by a tester of the fixes. A nodal field of 3 x 1001 x 1001 at level 1 had one box for all of it, and another for the last layer alone, as a last rank with no cells gives. The step was SAVED and never published. With 3 x 33 x 33 it was published.
 
-**How it shows.** A whole step has a nodal float64 field of 3 x 1001 x 1001 at level 1. One box is all of it, and another is the last layer alone, from (2, 0, 0), as a last rank with no cells would give.
-The step is SAVED and never published. With 3 x 33 x 33 it is published. Release 0.3.0 refuses both sizes after SAVED.
+**Cause.** The writer's cut can make a piece that is only the last layer, and the tiling check gave that layer both to the piece and to the neighbour. [The earlier fix](wide-nodal-box-overlapped-itself.md) allowed for one such box.
 
-**Cause.** The writer's cut can make a piece that is only the last layer, and `owned_box` gives that layer both to the piece and to the neighbour.
-[The earlier fix](wide-nodal-box-overlapped-itself.md) allows for one such box, but not two.
+**Fix.** Such a piece, which its inset tells from a given box, owns nothing. A first attempt had the cutter leave the piece out, which would have changed digests and freed no saved step.
 
-**Not fixed.** It has no test yet.
+**Test.** `test_a_cut_box_beside_another_or_beside_the_last_layer_alone`.
+
+**Cost.** None.

@@ -115,3 +115,18 @@ def test_large_boxes_that_are_cut_have_each_node_counted(shared_pool):
     for number in range(4):
         figures = published(shared_pool, "cut-boxes", number)["e"].analysis
         assert (figures["count"], figures["mean"]) == (sent.size, pytest.approx(128))
+
+
+@pytest.mark.parametrize("shape, axis, face", [((101, 101, 257), 2, 128), ((3, 725, 725), 0, 2),
+                                               ((3, 725, 725), 1, 724), ((2, 3, 600_000), 1, 2)])
+def test_a_cut_box_beside_another_or_beside_the_last_layer_alone(shared_pool, shape, axis, face):
+    values, name = noise(shape, "float64"), f"beside-{axis}-{face}"
+    with tidepool.connect(shared_pool.file) as client:
+        with client.open(name, writer=0, writers=1).step(0) as step:
+            for layers in range(face + 1), range(face, shape[axis]):
+                np.moveaxis(values, axis, 0)[face] /= 2  # The later box has the shared nodes.
+                start = [layers[0] * (each == axis) for each in range(3)]
+                step.put("e", values.take(layers, axis), start, shape, level=1, nodal=True)
+    field = published(shared_pool, name, 0)["e"]
+    assert_array_equal(field[...], values)
+    assert (field.analysis["count"], field.analysis["mean"]) == (values.size, pytest.approx(values.mean()))

@@ -21,18 +21,18 @@ inline Box stored_box(const FieldSpec& field, Box given) {
   return given;
 }
 
+// How far a stored box starts after the given one that it was cut from. Kept only where boxes share faces.
+using Inset = std::array<uint32_t, kMaxAxes>;
+
 // What the tiling check sees of a stored box. The domain's last layer may be shared too, with a box that has
-// no other.
-inline Box owned_box(const FieldSpec& field, Box stored) {
+// no other. But a piece that is only that layer repeats the end of the piece before it.
+inline Box owned_box(const FieldSpec& field, Box stored, const Inset& inset) {
   for (size_t axis = 0; axis < 3 && shares_faces(field); ++axis) {
-    const uint64_t fewest = stored.end(axis) == field.shape[axis] ? 1 : 0;
+    const uint64_t fewest = stored.end(axis) == field.shape[axis] && inset[kStackAxes + axis] == 0 ? 1 : 0;
     if (field.nodal[axis] && stored.extent[axis] > fewest) --stored.extent[axis];
   }
   return stored;
 }
-
-// How far a stored box starts after the given one that it was cut from. Kept only where boxes share faces.
-using Inset = std::array<uint32_t, kMaxAxes>;
 
 // Of two stored boxes that meet, that for which this is greater has the shared nodes.
 inline Point given_start(const Box& stored, const Inset& inset) {
