@@ -5,6 +5,11 @@
 A signal does not say how it was addressed. Giving the job a group of its own would take the terminal from it, and SIGKILL or SIGSTOP to the group would miss it.
 So an idle `cat` stands in the group with all signals blocked, and a signal that is pending there is not passed on, unless the job has left the group. It is no fork of `tidepool`, which a kill by name would reach too.
 
-**Limit.** A sender that signals each process by itself, and `tidepool run` first, may still reach the job twice.
+A sender that signals `tidepool run` first and the others afterwards, as Slurm, systemd and `timeout` do, still reached the job twice. The command now gives the `cat` half a second to get the signal.
+It leaves its own pending meanwhile, so that a second one to the group merges with it.
 
-**Test.** `test_a_signal_to_the_process_group_reaches_the_job_once`.
+**Cost.** A signal for `tidepool run` alone reaches the job half a second late.
+
+**Limit.** A sender that picks out both `tidepool run` and its job, and not the rest of the group, reaches the job twice. Linux shows a signal that another process has taken only to a tracer.
+
+**Tests.** `test_a_signal_to_the_process_group_reaches_the_job_once` and `test_so_does_one_that_is_sent_to_the_command_first`.

@@ -6,4 +6,8 @@
 
 **Cause.** `add_runs_named` sees an idle run only if it holds unpublished blocks.
 
-**Not fixed.** `test_a_job_fails_for_unsent_steps_of_a_run_that_has_gone_idle` is expected to fail.
+**Fix.** LIST_LEFT_RUNS can ask for a run's name, and the helper then looks for it under each simulation in the store.
+
+**Test.** `test_a_job_fails_for_unsent_steps_of_a_run_that_has_gone_idle`.
+
+**Cost.** The end of a job costs a few reads of the store for each simulation's name in it, eight at a time. It has not been timed on a large store.

@@ -6,4 +6,6 @@
 
 **Cause.** Ranks that lack the variable fall back on the job's name in `given_run`, and never ask the pool about their launch.
 
-**Not fixed.** `test_a_name_that_reaches_only_some_ranks_of_a_job_does_not_split_their_launch` is expected to fail.
+**Fix.** `tidepool run` has Open MPI [forward](submitted-job-joins-the-old-run-over-ssh.md) `TIDEPOOL_RUN` with the value that `mpirun` has.
+
+**Test.** `test_and_a_name_that_the_job_s_script_has_set`.

@@ -6,6 +6,6 @@
 
 **Cause.** It asks for the temporary folder, and does not handle the error.
 
-**Not fixed.** No fix has been tried.
+**Fix.** It uses `/tmp` in that case. If that fails too, it says so and starts the job all the same.
 
-**Test.** `test_a_job_runs_if_tmpdir_does_not_exist` in `tests/open_bugs/test_setting_up.py` is expected to fail.
+**Test.** `test_a_job_is_checked_if_tmpdir_does_not_exist`.

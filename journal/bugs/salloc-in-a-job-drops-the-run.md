@@ -6,4 +6,8 @@
 
 **Cause.** `given_run` drops the name in any other job if `tidepool run` was itself in one.
 
-**Not fixed.** It has no test yet.
+**Fix.** The variables of the two kinds of job differ only in that `sbatch` sets `ENVIRONMENT=BATCH`, which an allocation inherits from the job around it. `tidepool run` now empties it, so that it shows a submission since.
+
+**Test.** `test_in_a_batch_job_its_run_goes_to_salloc_but_not_to_sbatch`.
+
+**Cost.** The command no longer sees `ENVIRONMENT=BATCH`.

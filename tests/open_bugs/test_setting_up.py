@@ -73,12 +73,6 @@ def test_a_copy_of_a_running_pool_starts_with_its_own_store(make_pool):
     expect(started.returncode == 0, started.stderr)
 
 
-@open_bug("it needs a temporary folder")
-def test_a_job_runs_if_tmpdir_does_not_exist(tmp_path):
-    done = run_tidepool("run", "--", "true", check=False, env={**os.environ, "TMPDIR": str(tmp_path / "no")})
-    expect(done.returncode == 0, done.stderr)
-
-
 @open_bug("PerAxis is no aggregate")
 def test_cpp_takes_origin_spacing_and_axes_in_double_braces(tmp_path):
     def build_and_run(source):

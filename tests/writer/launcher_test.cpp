@@ -192,8 +192,12 @@ TEST(Launcher, AJobOfTidepoolRunHasItsNameButOneThatItSubmitsDoesNot) {
   for (const auto& [name, value] : given) passed[name] = value.c_str();
   EXPECT_EQ(choose_run(nullptr, with(kStep + passed))->run, "fresh");
   EXPECT_EQ(choose_run(nullptr, with(passed + Variables{{"TIDEPOOL_RUN", ""}}))->run, "fresh");
-  const Launch next = choose_run(nullptr, with(passed + Variables{{"SLURM_JOB_ID", "78"}})).value();
-  EXPECT_EQ(std::tuple(next.run, next.has_judge), std::tuple("78.p000000000001.0", false));
+  const Variables of_salloc = passed + Variables{{"SLURM_JOB_ID", "78"}};
+  EXPECT_EQ(choose_run(nullptr, with(of_salloc))->run, "fresh");
+  for (const char* mark : {"BATCH", "set by the job's script"}) {
+    const Launch next = choose_run(nullptr, with(of_salloc + Variables{{"ENVIRONMENT", mark}})).value();
+    EXPECT_EQ(std::tuple(next.run, next.has_judge), std::tuple("78.p000000000001.0", false));
+  }
 }
 
 TEST(Launcher, FromALoginNodeItsNameGoesToSrunButToNoBatchJob) {

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import shlex
 import subprocess
 import sys
 import types
@@ -118,3 +119,9 @@ def with_one_seed(pool, helper):
     file = pool.dir / f"{helper['id']}.toml"
     file.write_text(re.sub(r"seeds = \[[^]]*]", f'seeds = ["{helper["address"]}"]', pool.file.read_text()))
     return types.SimpleNamespace(file=file)
+
+
+def judged_job(*commands, options=(), **variables):
+    """Runs the commands in turn, under one `tidepool run`."""
+    script = "\n".join(shlex.join(map(str, words)) for words in commands)
+    return run_program(*judged(["sh", "-c", script], *options), env=environment(**variables), check=False)

@@ -5,11 +5,13 @@ import shlex
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 import tidepool
+from open_bugs.expecting import expect, open_bug
 from support.build import TIDEPOOL, run_program
 from support.launchers import MPICH, OPEN_MPI
 from support.processes import wait_until
@@ -49,6 +51,29 @@ def test_plain_processes_share_its_run_in_any_order(shared_pool):
 def test_open_mpi_passes_the_name_to_other_machines(shared_pool, tmp_path):
     assert_quiet(launch(judged(through_ssh(tmp_path)), 2, shared_pool, "ssh", "start(2); put([0], rank)"))
     assert steps(shared_pool, "ssh") == [[0]]
+
+
+def test_and_a_name_that_the_job_s_script_has_set(shared_pool, tmp_path):
+    launcher = judged(["env", "TIDEPOOL_RUN=case-1", *through_ssh(tmp_path)])
+    assert launch(launcher, 2, shared_pool, "case", "start(2); put([0], rank)").returncode == 0
+    assert [(each.run, each.steps()) for each in tidepool.results(shared_pool.store).runs("case")] == [
+        ("case-1", [0])]
+
+
+@pytest.mark.parametrize("name, before, after", [
+    ("slurm", {"SLURM_JOB_ID": 1, "ENVIRONMENT": "BATCH"}, ["ENVIRONMENT=BATCH", "SLURM_JOB_ID=2"]),
+    ("pbs", {}, ["ENVIRONMENT=BATCH", "PBS_JOBID=2"]),
+    ("lsf", {"LSB_JOBID": 1}, ["LSB_JOBID=2"])])
+def test_but_not_in_a_job_that_the_command_has_submitted(shared_pool, tmp_path, name, before, after):
+    launcher = judged(["env", *after, *through_ssh(tmp_path)])
+    assert launch(launcher, 2, shared_pool, name, "start(2); put([0], rank)", **before).returncode == 0
+    [its_run] = tidepool.results(shared_pool.store).runs(name)
+    assert "mpi" in its_run.run and its_run.steps() == [0]
+
+
+def test_a_job_is_checked_if_tmpdir_does_not_exist(shared_pool, tmp_path):
+    ended = run(shared_pool, "no tmp", "start(2); put([0])", judged(), RANK=0, TMPDIR=tmp_path / "no")
+    assert ended.returncode == 120 and "block 1" in ended.stderr, ended.stderr
 
 
 IN_WORKERS = """
@@ -200,6 +225,33 @@ def test_a_signal_to_the_process_group_reaches_the_job_once(sent, leaves):
             wait_until(lambda: not is_pending(running.pid, sent), what="the signal to be taken")
         running.send_signal(signal.SIGUSR2)
         assert running.stdout.read() == "" and running.wait() == 0
+
+
+def heard_again(then):
+    """The signals after the first, if the command gets one and then those of its children that are chosen."""
+    with subprocess.Popen([*judged(), sys.executable, "-c", LISTENER], stdout=subprocess.PIPE, text=True,
+                          start_new_session=True) as running:
+        running.stdout.readline()
+        children = Path(f"/proc/{running.pid}/task/{running.pid}/children").read_text().split()
+        running.send_signal(signal.SIGUSR1)
+        time.sleep(0.02)
+        for pid in then(running.pid, [int(child) for child in children]):
+            os.kill(pid, signal.SIGUSR1)
+        assert running.stdout.readline() == "SIGUSR1\n"
+        running.send_signal(signal.SIGUSR2)
+        assert running.wait() == 0
+        return running.stdout.read()
+
+
+@pytest.mark.parametrize("then", [lambda _, children: children, lambda group, _: [-group]],
+                         ids=["each", "group"])
+def test_so_does_one_that_is_sent_to_the_command_first(then):
+    assert heard_again(then) == ""
+
+
+@open_bug("nothing shows that the job has had it")
+def test_so_does_one_for_only_the_command_and_the_job():
+    expect(heard_again(lambda _, children: children[:1]) == "", "it came twice")
 
 
 def is_pending(pid, sent):

@@ -161,6 +161,14 @@ def test_batch_jobs_that_tidepool_run_submits_from_a_login_node_do_not_share_its
     assert site.values("arrayed") == APART
 
 
+def test_in_a_batch_job_its_run_goes_to_salloc_but_not_to_sbatch(site):
+    site.script("both", "for n in 0 1; do srun -n1 -N1 env SLURM_PROCID=$n ./task nested 2 1; done")
+    site.script("next", "srun -n2 ./task nested 2 2")
+    site.script("driver", "tidepool run -- sh -ec 'salloc -N2 -n2 ./both; sbatch -n2 next'")
+    site.submit("sbatch driver")
+    assert site.values("nested") == [[1, 1], [2, 2]]
+
+
 def test_the_parts_of_a_heterogeneous_step_share_a_run(site):
     task = "./task parts 4 1"
     site.submit(f"salloc -N2 -n8 --ntasks-per-node=4 srun -N1 -n2 {task} : -N1 -n2 {task}")

@@ -71,7 +71,8 @@ struct ListLeftRuns {
   static constexpr uint16_t kType = 75;
   using Reply = LeftRuns;
   std::string name;
-  MSGPACK_DEFINE(name)
+  std::string run;  // In place of `name`: every simulation's run of this name.
+  MSGPACK_DEFINE(name, run)
 };
 
 // A step that has saved blocks and is not published.
@@ -104,8 +105,9 @@ struct RunStatus {
   bool closed = false;
   std::optional<uint64_t> sequence;    // About the time of its declaration, in Unix ms.
   std::optional<int64_t> last_number;  // Of the last published whole step, if that could be read in time.
+  std::optional<StepIndex> last;       // That a writer has named in `finish`.
   MSGPACK_DEFINE(declaration, published, open_step_count, open_steps, complete_steps, settling, closed,
-                 sequence, last_number)
+                 sequence, last_number, last)
 };
 
 // Answers within 3 s. kNotFound if the run is deleted, or never was.

@@ -4,6 +4,7 @@
 
 #include "common/async/side_by_side.hpp"
 #include "common/store/results.hpp"
+#include "common/usage/measure.hpp"
 #include "helper/ledger/chain.hpp"
 #include "helper/ledger/left_runs.hpp"
 
@@ -106,6 +107,27 @@ Task<Result<LeftRuns>> list_left_runs(Node& node, std::string name, Principal wh
   for (const std::string& unread : away) left.away += is_new(unread) ? 1 : 0;
   std::ranges::sort(left.runs, {}, &RunSummary::id);
   co_return outcome.map([&] { return std::move(left); });
+}
+
+Task<Result<LeftRuns>> list_runs_named(Node& node, std::string run, Principal who) {
+  const std::string root;
+  const auto listing = node.in_store(Lane::kControl, list_names, root);
+  const std::optional<Result<std::vector<std::string>>> names = co_await listing.within(kStoreTime);
+  if (!names) co_return silent_store();
+  if (!*names) co_return fail(names->error());
+  const std::vector<std::string>& simulations = **names;
+  Result<LeftRuns> left;
+  const auto read = [&](size_t index) -> Task<> {
+    if (!left) co_return;
+    const std::string& name = simulations[index];
+    const auto reading = node.in_store(Lane::kControl, read_candidate, node.pool, name, run, false);
+    const std::optional<Result<RunSummary>> answer = co_await reading.within(kStoreTime);
+    const Result<RunSummary> found = answer.value_or(silent_store());
+    if (left && found && check_owner(name, found->owner, who)) left->runs.push_back(*found);
+    if (!found && found.error().code >= Code::kUnavailable) left = fail(found.error());
+  };
+  co_await side_by_side(node.loop, simulations.size(), kReadsAtOnce, read);
+  co_return left;
 }
 
 }  // namespace tp

@@ -99,6 +99,7 @@ Task<Result<PoolStatus>> OperatorDesk::pool_status(GetPoolStatus /*request*/, Pr
 }
 
 Task<Result<LeftRuns>> OperatorDesk::left_runs(ListLeftRuns request, Principal who) {
+  if (!request.run.empty()) return list_runs_named(node_, std::move(request.run), std::move(who));
   return list_left_runs(node_, std::move(request.name), std::move(who));
 }
 
@@ -132,27 +133,30 @@ Task<Result<RunStatus>> OperatorDesk::run_status(GetRunStatus request, Principal
 }
 
 Task<Result<RunStatus>> OperatorDesk::read_ledger(RunRef run) {
-  if (run->ledger.parked()) {
-    const auto reading = node_.in_store(Lane::kControl, describe_parked, *run);
-    const std::optional<Result<RunStatus>> status = co_await reading.within(kStoreTime);
-    co_return status.value_or(fail(Code::kUnavailable, "the store does not answer"));
+  if (!run->ledger.parked()) {
+    const Result<MemberStates> states = co_await read_members(run);
+    if (!states) co_return fail(states.error());
+    if (!states->empty()) co_return describe_run(*run, *states);
   }
-  const Result<MemberStates> states = co_await read_members(run);
-  if (!states) co_return fail(states.error());
-  co_return describe_run(*run, *states);
+  const auto reading = node_.in_store(Lane::kControl, describe_parked, *run);
+  const std::optional<Result<RunStatus>> status = co_await reading.within(kStoreTime);
+  co_return status.value_or(fail(Code::kUnavailable, "the store does not answer"));
 }
 
+// Empty if those that answer no longer have the ledger. The store may then know more than etcd has told.
 Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {
   const ReadLedger request{.most_steps = kStepsShown + 1};
   const auto answers =
       ask_members(node_, run->declaration.id, run->ledger, request, kPatience, MembersAt::kListed);
   MemberStates states;
+  bool is_answered = false;
   for (size_t awaited = run->ledger.members.size(); awaited > 0; --awaited) {
     Answer<LedgerState> answer = co_await answers;
+    is_answered |= answer.result.has_value();
     if (answer.result && answer.result->standing != Standing::kWiped)
       states.emplace_back(std::move(*answer.result));
   }
-  if (states.empty()) co_return fail(Code::kUnavailable, "no member of the run's ledger answers");
+  if (!is_answered) co_return fail(Code::kUnavailable, "no member of the run's ledger answers");
   co_return states;
 }
 

@@ -28,6 +28,7 @@ RunStatus describe_run(const RunEntry& run, const MemberStates& states) {
   status.settling = run.ledger.kind == EpochKind::kClosing;
   status.closed = run.closed();
   status.sequence = run.sequence;
+  status.last = ledger.last;
   if (run.ledger.parked()) {
     status.complete_steps = std::ranges::count_if(steps, [&](StepIndex step) {
       return votes_in_step(ledger, step).size() == declaration.blocks_in(step);
@@ -67,7 +68,9 @@ Result<RunStatus> describe_parked(Store& store, RunEntry run) {
   if (!parked) return fail(parked.error());
   const Result<StepIndex> published = count_published(store, id);
   if (!published) return fail(published.error());
-  LedgerState state{.published = std::max(parked->published, *published), .votes = std::move(parked->votes)};
+  LedgerState state{.published = std::max(parked->published, *published),
+                    .votes = std::move(parked->votes),
+                    .last = parked->last};
   if (state.published == parked->published) state.problem = std::move(parked->problem);
   return describe_run(run, MemberStates{std::move(state)});
 }

@@ -27,8 +27,10 @@ class AdminClient {
   // True if the last of those calls did so. No seed answered then.
   [[nodiscard]] bool needed_etcd() const { return needed_etcd_; }
   // Adds to a status's runs those that have left etcd with unpublished blocks. With a `name`, it makes them
-  // all the runs of that simulation instead. Returns the counts of those that it leaves out.
-  Result<LeftRuns> add_left_runs(std::vector<RunSummary>& runs, const std::string& name);
+  // all the runs of that simulation instead. With a `run`, it adds all that have that name. Returns the
+  // counts of those that it leaves out.
+  Result<LeftRuns> add_left_runs(std::vector<RunSummary>& runs, const std::string& name,
+                                 const std::string& run = "");
   // One answer for each run, in order. They are asked side by side.
   std::vector<Result<RunStatus>> run_statuses(const std::vector<RunId>& runs);
   // One answer from each of these helpers, in order. A silent one costs `patience`, and gives kTimeout.

@@ -15,23 +15,51 @@ namespace {
 constexpr const char* kJobVariable = "OMPI_MCA_tidepool_job";
 constexpr const char* kNotesVariable = "TIDEPOOL_JOB_NOTES";
 
+// Slurm, PBS and Grid Engine set it to "BATCH" in each job that is submitted, but not in one that srun or
+// salloc makes. `tidepool run` clears that, so that it shows a submission since.
+constexpr const char* kBatchVariable = "ENVIRONMENT";
+
 // Empty outside a batch job.
 std::string batch_job(const Surroundings& surroundings) {
-  const std::string job =
-      surroundings.text("SLURM_JOB_ID") + surroundings.text("PBS_JOBID") + surroundings.text("LSB_JOBID");
+  std::string job = surroundings.text("LSB_JOBID");
+  if (job.empty()) job = surroundings.text("SLURM_JOB_ID") + surroundings.text("PBS_JOBID");
+  if (job.empty() && surroundings.has_any({"SGE_ROOT"})) job = surroundings.text("JOB_ID");
   return job.empty() ? "" : fmt::format("{:x}", checksum(bytes_of(job)));
 }
 
-// Rather than made by srun or salloc, which stay with the command that called them.
-bool is_submitted(const Surroundings& surroundings) {
-  return surroundings.text("ENVIRONMENT") == "BATCH" || surroundings.has_any({"PBS_JOBID", "LSB_JOBID"});
+// Whether this process is in a batch job that the command of `tidepool run` has submitted.
+bool is_submitted(const std::string& commands_batch, const Surroundings& surroundings) {
+  const std::string own_batch = batch_job(surroundings);
+  if (!own_batch.empty() && own_batch == commands_batch) return false;
+  const std::string mark = surroundings.text(kBatchVariable);
+  // A script may have put the variable to its own use.
+  return mark == "BATCH" || surroundings.has_any({"PBS_JOBID", "LSB_JOBID"}) ||
+         (!mark.empty() && !own_batch.empty() && !commands_batch.empty());
+}
+
+// Has Open MPI give its ranks behind ssh all that given_run() goes by, with the values that mpirun has.
+// `mca_base_env_list` would do, but cannot be combined with -x.
+void add_forwarding(std::map<std::string, std::string>& variables, const Surroundings& surroundings) {
+  constexpr const char* kOfVersion4 = "OMPI_MCA_mca_base_env_list_internal";
+  constexpr const char* kOfVersion5 = "PMIX_MCA_pmdl_ompi_include_envars";
+  // Version 4 warns of a variable that is not set.
+  variables[kOfVersion4] = fmt::format("{};{}{}", kBatchVariable, kRunVariable,
+                                       surroundings.has_any({"LSB_JOBID"}) ? ";LSB_JOBID" : "");
+  variables[kOfVersion5] = fmt::format("{},{},{},LSB_JOBID", surroundings.text(kOfVersion5, "OMPI_*,OPAL_*"),
+                                       kBatchVariable, kRunVariable);
 }
 
 }  // namespace
 
 std::map<std::string, std::string> job_variables(const std::string& run, const std::filesystem::path& notes,
                                                  const Surroundings& surroundings) {
-  return {{kRunVariable, run}, {kJobVariable, run + '@' + batch_job(surroundings)}, {kNotesVariable, notes}};
+  const std::string mark = surroundings.text(kBatchVariable);
+  std::map<std::string, std::string> variables{{kRunVariable, run},
+                                               {kJobVariable, run + '@' + batch_job(surroundings)},
+                                               {kNotesVariable, notes},
+                                               {kBatchVariable, mark == "BATCH" ? "" : mark}};
+  add_forwarding(variables, surroundings);
+  return variables;
 }
 
 GivenRun given_run(const Surroundings& surroundings) {
@@ -40,10 +68,7 @@ GivenRun given_run(const Surroundings& surroundings) {
   const size_t at = job.rfind('@');
   if (at == std::string::npos) return {named};
   const std::string run = job.substr(0, at);
-  const std::string its_batch = job.substr(at + 1);
-  const std::string own_batch = batch_job(surroundings);
-  const bool is_in_another = !own_batch.empty() && its_batch != own_batch;
-  if (is_in_another && (!its_batch.empty() || is_submitted(surroundings))) return {named == run ? "" : named};
+  if (is_submitted(job.substr(at + 1), surroundings)) return {named == run ? "" : named};
   return {named.empty() ? run : named, true};
 }
 

@@ -1,7 +1,9 @@
 #include "rank/launch/job_process.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spawn.h>
+#include <sys/signalfd.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -9,10 +11,18 @@
 #include <array>
 #include <csignal>
 #include <fstream>
+#include <thread>
 #include <utility>
+
+#include "common/env/loop.hpp"
 
 namespace tp {
 namespace {
+
+// For a sender that signals a job's processes one by one, as Slurm, systemd and `timeout` do.
+constexpr Duration kRoundTime = 500ms;
+constexpr Duration kLookPeriod = 5ms;
+constexpr std::array kAwaited{SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIGXCPU, SIGCHLD};
 
 // It has these signals blocked.
 tl::expected<pid_t, std::error_code> start_in_group(std::vector<std::string> command, const sigset_t& blocked,
@@ -48,10 +58,13 @@ class Bystander {
     for (const int end : pipe_) close(end);
   }
 
-  // True once for each time that the group has had it.
-  bool got(int signal) {
-    dismiss(std::exchange(pid_, start()));  // Only its end clears what is pending.
+  // True once for each time that the group has had it. It waits for the sender to end its round.
+  bool gets(int signal) {
     const uint64_t bit = uint64_t{1} << (signal - 1);
+    const Instant limit = std::chrono::steady_clock::now() + kRoundTime;
+    while (((pending_ | pending_in(pid_)) & bit) == 0 && std::chrono::steady_clock::now() < limit)
+      std::this_thread::sleep_for(kLookPeriod);
+    dismiss(std::exchange(pid_, start()));  // Only its end clears what is pending.
     return (std::exchange(pending_, pending_ & ~bit) & bit) != 0;
   }
 
@@ -63,13 +76,18 @@ class Bystander {
     return pipe_[0] < 0 ? 0 : start_in_group({"/bin/cat"}, all, pipe_[0]).value_or(0);
   }
 
-  void dismiss(pid_t pid) {
-    if (pid == 0) return;
+  static uint64_t pending_in(pid_t pid) {
     constexpr std::string_view kField = "ShdPnd:";
     std::ifstream status(fmt::format("/proc/{}/status", pid));
     for (std::string line; std::getline(status, line);) {
-      if (line.starts_with(kField)) pending_ |= std::stoull(line.substr(kField.size()), nullptr, 16);
+      if (line.starts_with(kField)) return std::stoull(line.substr(kField.size()), nullptr, 16);
     }
+    return 0;
+  }
+
+  void dismiss(pid_t pid) {
+    if (pid == 0) return;
+    pending_ |= pending_in(pid);
     kill(pid, SIGKILL);
     waitpid(pid, nullptr, 0);
   }
@@ -79,14 +97,26 @@ class Bystander {
   uint64_t pending_ = 0;
 };
 
+// It stays pending meanwhile, so that a second one of the same round merges with it.
+void take_pending(int signal, pid_t job, Bystander& bystander) {
+  sigset_t signals;
+  if (sigpending(&signals) != 0 || sigismember(&signals, signal) != 1) return;
+  const bool is_passed_on = signal != SIGCHLD && (!bystander.gets(signal) || getpgid(job) != getpgrp());
+  sigemptyset(&signals);
+  sigaddset(&signals, signal);
+  sigwaitinfo(&signals, nullptr);
+  if (is_passed_on) kill(job, signal);
+}
+
 }  // namespace
 
 tl::expected<int, std::error_code> run_to_end(std::vector<std::string> command) {
   sigset_t awaited;
   sigset_t before;
   sigemptyset(&awaited);
-  for (const int each : {SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU})
-    sigaddset(&awaited, each);
+  for (const int each : kAwaited) sigaddset(&awaited, each);
+  pollfd arrivals{signalfd(-1, &awaited, SFD_CLOEXEC), POLLIN, 0};
+  if (arrivals.fd < 0) return tl::unexpected(std::error_code(errno, std::generic_category()));
   std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, no status would be kept.
   pthread_sigmask(SIG_BLOCK, &awaited, &before);
   auto child = start_in_group(command, before);
@@ -97,10 +127,10 @@ tl::expected<int, std::error_code> run_to_end(std::vector<std::string> command) 
   Bystander bystander;  // After the job, so that it has had no signal which the job has missed.
   int status = 0;
   while (child && waitpid(*child, &status, WNOHANG) == 0) {
-    const int signal = sigwaitinfo(&awaited, nullptr);
-    if (signal > 0 && signal != SIGCHLD && (!bystander.got(signal) || getpgid(*child) != getpgrp()))
-      kill(*child, signal);
+    poll(&arrivals, 1, -1);
+    for (const int each : kAwaited) take_pending(each, *child, bystander);
   }
+  close(arrivals.fd);
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
   return child.map([&](pid_t /*ended*/) { return status; });
 }
