@@ -11,6 +11,6 @@ five helpers. A step that only those two hold waits 30 s or more. With no resend
 **Fix.** Only a block that the step did not have puts a backup's turn off. A member that has failed at a step no longer tells the others that
 it is at it. See [turns](../turns.md).
 
-**Test.** `test_resends_do_not_keep_an_assembler_that_cannot_reach_the_holders_in_office` in `tests/faults/test_unable_helpers.py`.
+**Test.** `test_resends_do_not_keep_an_assembler_that_fails_in_office` in `tests/faults/test_unable_helpers.py`.
 
 **Cost.** After an outage of the store, several members may assemble the oldest step at once.

@@ -43,15 +43,15 @@ def test_a_running_pool_is_changed_both_ways(pool):
     assert "5 failure domains" in pool.refusal("failures", 2)
     pool.scale(5)
     assert "pool's key" in run_tidepool("failures", pool.token("ann"), 2, check=False).stderr
-    wait_until(lambda: borne(pool) == (1, 1))
+    assert borne(pool) == (1, 1)
 
     assert "bears 2 failures" in pool.run("failures", 2).stdout
-    wait_until(lambda: borne(pool) == (2, 2) and len(pool.ledger("jet")) == 5)
+    assert borne(pool) == (2, 2) and len(pool.ledger("jet")) == 5
     save(run, 0, [1])
     assert "at least 5 helpers" in pool.refusal("scale", 4)
 
     pool.run("failures", 1)
-    wait_until(lambda: borne(pool) == (1, 1) and len(pool.ledger("jet")) == 3)
+    assert borne(pool) == (1, 1) and len(pool.ledger("jet")) == 3
     pool.scale(3)
     save(run, 0, [2, 3])
     assert_published(pool.store, [0])
@@ -65,7 +65,7 @@ def test_the_setting_outlasts_a_stop_and_the_loss_of_etcd(make_pool):
     pool.down()
     shutil.rmtree(pool.dir / "etcd")
     pool.run("up")
-    wait_until(lambda: borne(pool) == (2, 2))
+    assert borne(pool) == (2, 2)
     save(run, 0, [2, 3])
     assert_published(pool.store, [0])
 
@@ -83,7 +83,7 @@ def test_helpers_remember_a_change_that_their_pool_file_lacks(make_pool):
 
 def test_status_counts_down_as_helpers_are_lost(make_pool):
     pool = make_pool(5, "--failures", 2)
-    wait_until(lambda: "set to bear 2 failures, and does" in pool.run("status").stdout)
+    assert "set to bear 2 failures, and does" in pool.run("status").stdout
     for left, pid in zip([1, 0], pool.helper_pids().values()):
         kill_and_wait([pid])
         wait_until(lambda: borne(pool) == (2, left))

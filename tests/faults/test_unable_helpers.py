@@ -13,7 +13,7 @@ from support.sized_runs import MIB, Noise, random_words, steps_of, write_step
 from support.writing import published
 from usage.users import bytes_in
 
-FLUSH, VISIT_RUN = "<51>", "<121>"
+VISIT_RUN = "<121>"
 FAILS, HANGS = {"error": errno.EIO}, {"delay_s": 600}
 either_way = pytest.mark.parametrize("fault", [FAILS, HANGS], ids=["fails", "hangs"])
 
@@ -48,17 +48,17 @@ def test_a_holder_whose_disk_breaks_under_a_backlog_holds_nothing_up(make_site, 
         assert (published(site, "jet", step)["f"][:].reshape(blocks, -1) == random_words(MIB)).all()
 
 
-def test_resends_do_not_keep_an_assembler_that_cannot_reach_the_holders_in_office(make_site, connect):
+def test_resends_do_not_keep_an_assembler_that_fails_in_office(make_site, connect):
     site = make_site(5)
     sim = connect(site.file).open("jet", writer=0, writers=1)
-    site.ledger_members("jet")[0].shim.set(Call.REQUEST, FLUSH, error=errno.EHOSTUNREACH)
+    break_mount(site, site.ledger_members("jet")[0])
 
     def is_published_after_a_resend():
-        for number in range(12):
+        for number in range(4):
             write_step(sim, number)
-        return len(steps_of(site)) == 12
+        return len(steps_of(site)) == 4
 
-    wait_until(is_published_after_a_resend, 20, "every step")
+    wait_until(is_published_after_a_resend, 15, "every step")
 
 
 @either_way

@@ -8,7 +8,10 @@ tidepool_join_sources(simulate)
 # These are the longest tests, so on a large machine they would end alone.
 cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
 math(EXPR jobs "2 + ${cores} / 8")
-set(hang_s 2400)  # Their own limits are in simulated time. Under ASan, one takes up to half an hour of CPU.
+set(hang_s 600)  # Their own limits are in simulated time.
+if(TIDEPOOL_SANITIZE)
+  set(hang_s 2400)  # Under ASan, one takes up to half an hour of CPU.
+endif()
 set(seeds 300)
 if(TIDEPOOL_SANITIZE MATCHES thread)
   set(seeds 10)  # A seed runs in one thread.

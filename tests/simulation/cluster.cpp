@@ -84,7 +84,8 @@ void Cluster::drain(Host& host) {
     life.helper->drain([this, &host, &life] {
       world_.scheduler.trace("{} has drained", host.site.name);
       end(host, Host::State::kDrained);
-      if (!host.site.no_etcd && !world_.etcd.down) life.kv.end_lease();
+      host.drained_without_etcd = host.site.no_etcd || world_.etcd.down;
+      if (!host.drained_without_etcd) life.kv.end_lease();
       host.records.erase();
       on_drained(host);
       host.votes.erase();

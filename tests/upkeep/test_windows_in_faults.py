@@ -26,7 +26,8 @@ def put(sim, steps):
     sim.flush()
 
 
-def check(pool, count):
+def check(pool, count, has_late_packs=False):
+    """A helper that was paused or has taken over may write a pack of a step that has gone."""
     windows = closed_windows(pool.store, "jet.over3")
     assert windows.steps() == list(range(0, count, 3))
     for first in windows.steps():
@@ -34,6 +35,8 @@ def check(pool, count):
         check_window(windows[first], "u", sent, ["mean"])
     wait_for_steps(tidepool.results(pool.store)["jet"], [])
     wait_until(lambda: not glob.glob(f"{pool.store}/.upkeep/runs/*"), timeout=120, what="the work to end")
+    left = glob.glob(f"{pool.store}/jet/0/steps/*/*", include_hidden=True)
+    assert not [file for file in left if not (has_late_packs and ".pack" in file)]
     wait_until(lambda: not steps_with_files(pool, "jet"), timeout=120, what="late packs to go")
 
 
@@ -59,7 +62,7 @@ def test_helpers_die_pause_and_leave_while_windows_are_computed(make_pool):
         put(sim, range(10, 14))
         pool.scale(3)
         sim.finish(13)
-    check(pool, 14)
+    check(pool, 14, has_late_packs=True)
 
 
 def test_a_pool_that_is_killed_takes_the_work_up_again(make_pool):

@@ -21,7 +21,23 @@ Task<> Ending::complete_steps_are_published(Duration within) {
 
 Task<> Ending::drains_finish() { return eventually("drains_finish", 60s, &Ending::unfinished_drain); }
 
-Task<> Ending::garbage_goes() { return eventually("garbage_goes", 120s, &Ending::garbage); }
+// A tombstone stays while etcd lists a fellow that has not heard of it.
+Task<> Ending::garbage_goes() {
+  Scope operators;
+  for (const Host* host : scene_.cluster.in_state(Host::State::kDrained)) {
+    if (host->drained_without_etcd) operators.spawn(remove_entry(*host));
+  }
+  co_await eventually("garbage_goes", 120s, &Ending::garbage);
+}
+
+Task<> Ending::remove_entry(const Host& host) {
+  const ForgetHelper request{host.site.name};
+  while (history_.world.etcd.rows().contains(keys::helper(host.site.name))) {
+    const Result<NoReply> forgotten = co_await scene_.ask(request);
+    if (forgotten) break;
+    co_await sleep(scene_.loop, 1s);
+  }
+}
 
 Ending::Obstacle Ending::unfinished_rank() {
   for (const SimulatedRank& rank : scene_.ranks) {

@@ -26,6 +26,7 @@ class Ending {
   Obstacle unpublished_step();
   Obstacle unfinished_drain();
   Obstacle garbage();
+  Task<> remove_entry(const Host& host);
   [[nodiscard]] bool has_complete_step(const RunFacts& run) const;
   Task<> repair(const RunFacts& run);
 

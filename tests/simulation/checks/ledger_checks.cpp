@@ -241,14 +241,7 @@ std::optional<std::string> LedgerChecks::garbage_on(const Host& host) const {
     const RunFacts& run = history_.runs.at(part.run);
     const bool is_current = run.entry.ledger.id == part.epoch.id;
     const auto is_open = [&](const Vote& vote) { return vote.step >= run.durable_steps; };
-    // As after a drain that ended while etcd was down. The tombstone goes once the operator forgets it.
-    const auto is_silent = [&](const Identity& fellow) {
-      return !history_.cluster->find(fellow.id)->running() && !epochs_.was_forgotten(fellow.id) &&
-             history_.world.etcd.rows().contains(keys::helper(fellow.id));
-    };
-    const bool awaits_a_fellow = part.life.head && std::ranges::any_of(part.epoch.members, is_silent);
-    if (is_current ? part.votes.empty() || std::ranges::any_of(part.votes, is_open) : awaits_a_fellow)
-      continue;
+    if (is_current && (part.votes.empty() || std::ranges::any_of(part.votes, is_open))) continue;
     return fmt::format("{} keeps {} of {}", host.site.name,
                        is_current ? "published votes" : fmt::format("epoch {}", part.epoch.number),
                        to_string(part.run));
