@@ -9,6 +9,8 @@ Under another name the second copy works.
 **Cause,** from reading the code. [The check for an earlier copy](copy-passed-for-the-run.md), `is_earlier_copy` in `helper/ledger/chain.cpp`, compares only the numbers of links.
 The spin-up's own chain has reached the number at which the first copy was opened, so it passes for that copy, although its link of that number has another id.
 
-**Not fixed.**
+**Fix.** Each epoch carries the id of the link that took its ledger out of the store, and the folder must have that very link. A copy is also refused while files of another copy's steps are aside under its name.
 
-**Test.** `test_a_longer_copy_does_not_join_a_removed_one` in `tests/open_bugs/test_moved_runs.py` is expected to fail.
+**Test.** `test_a_longer_copy_does_not_join_a_removed_one` in `tests/cli/test_swapped_runs.py`, and `Chain.ALongerCopyTakesNothingThatAnotherHasLeftAside`. The tester's script now meets the refusal.
+
+**Cost.** Epochs have one more field, at the end. A ledger that an earlier release has moved is compared by number alone until it is next resumed.

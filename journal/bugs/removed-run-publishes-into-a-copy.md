@@ -9,7 +9,9 @@ steps 2 to 4 with other values. Step 2 stays IN_DOUBT and step 3 gets `Conflict`
 **Cause,** from reading the code. [The check for an earlier copy](copy-passed-for-the-run.md) is made only by `open`, `record_epoch` and `write_snapshot`.
 `RunFolder::check` goes by the uid, which a copy shares, so packs, `bring_back` and manifests go into the copy.
 
-**Not fixed.**
+**Fix.** A helper's store knows the link that opened each of its runs, and every check of a declaration looks for that link too. So a copy counts as a removal for all writes, and they go aside.
+Passing the link to each caller was the other way, but holders know only a run's id, and one caller that forgot it would bring the bug back.
 
-**Test.** `test_a_removed_run_publishes_nothing_into_a_fresh_copy` in `tests/open_bugs/test_moved_runs.py` is expected to fail.
-It saves step 3 and replaces the folder while the store is away, so that timing plays no part, and ends when that step appears.
+**Test.** `test_a_removed_run_publishes_nothing_into_a_fresh_copy` in `tests/cli/test_swapped_runs.py`.
+
+**Cost.** One more small read in each check of a run that has been resumed.

@@ -9,4 +9,8 @@ A job sends the other two blocks under the new name. The step is never published
 **Cause,** from reading the code. The packs are flushed aside while the folder is away. `record_epoch` (`helper/ledger/chain.cpp`) then puts the parked link and the snapshot in the returned folder,
 without `bring_back`. `read_run` brings files back only if the link aside is higher than the folder's.
 
-**Not fixed.** It has no test, since the return must fall between the flush and the link.
+**Fix.** A parked or closed link enters a folder only after its files have been brought back. A link whose folder was away at the first look goes aside, even if the folder has returned since.
+
+**Test.** `Chain.AFolderThatReturnsBeforeItsRunIsParkedGetsItsFilesBack`.
+
+**Cost.** One listing for each such link.

@@ -87,6 +87,28 @@ TEST_F(Chain, WhatWasParkedWhileTheFolderWasAwayComesBackWithIt) {
   EXPECT_EQ(currency(), Currency::kCurrent);
 }
 
+TEST_F(Chain, AFolderThatReturnsBeforeItsRunIsParkedGetsItsFilesBack) {
+  resume();
+  const std::string key = layout::manifest(id, 0);
+  ASSERT_TRUE(files.put(aside(id, key), {wrap(FileKind::kManifest, 0)}));
+  put_away(EpochKind::kParked);
+  EXPECT_TRUE(files.has(key));
+}
+
+TEST_F(Chain, ALongerCopyTakesNothingThatAnotherHasLeftAside) {
+  resume();
+  put_away(EpochKind::kParked);
+  const Epoch others = next(EpochKind::kOpen, first);
+  ASSERT_TRUE(files.put(aside(id, layout::epoch(id, others.number)), {wrap(FileKind::kEpoch, others)}));
+  resume();
+  put_away(EpochKind::kParked);
+  EXPECT_TRUE(recall_run(files, id, first));
+  const std::string key = layout::manifest(id, 0);
+  ASSERT_TRUE(files.put(aside(id, key), {wrap(FileKind::kManifest, 0)}));
+  EXPECT_FALSE(recall_run(files, id, first));
+  EXPECT_FALSE(files.has(key));
+}
+
 TEST_F(Chain, AnEarlierReleasesRunGoesOnOnlyIfItWasLeftFree) {
   ASSERT_TRUE(write_snapshot(files, id, 4, {.pool = first}));
   EXPECT_EQ(read_run(files, id).error().code, Code::kConflict);

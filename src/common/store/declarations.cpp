@@ -103,6 +103,19 @@ uint64_t fingerprint_of(const Buffer& declaration) {
   return checksum(declaration.span().first(std::min(declaration.size(), kEnvelopeHeaderBytes)));
 }
 
+Result<uint64_t> check_uid(Store& store, const RunId& run, uint64_t fingerprint) {
+  if (fingerprint != 0) {
+    const Result<Buffer> start = store.read(layout::declaration(run), 0, kEnvelopeHeaderBytes);
+    if (start && fingerprint_of(*start) == fingerprint) return fingerprint;
+    if (!start && start.error().code != Code::kNotFound) return fail(start.error());
+  }
+  const Result<Buffer> bytes = read_declaration(store, run);
+  const Result<RunInfo> info = run_info_from(store, run, bytes);
+  if (info) return fingerprint_of(*bytes);
+  if (info.error().code == Code::kCorrupt) return 0;
+  return fail(info.error().code == Code::kNotFound ? removed_error(run) : info.error());
+}
+
 Result<RunInfo> create_declaration(Store& store, RunInfo mine, bool nests) {
   for (const FieldSpec& field : mine.declaration.fields) {
     if (const Result<> exact = check_missing_value(field); !exact) return fail(exact.error());
@@ -193,16 +206,9 @@ Result<RunId> identify_run(Store& store, const RunId& name) {
 }
 
 Result<uint64_t> check_declaration(Store& store, const RunId& run, uint64_t fingerprint) {
-  if (fingerprint != 0) {
-    const Result<Buffer> start = store.read(layout::declaration(run), 0, kEnvelopeHeaderBytes);
-    if (start && fingerprint_of(*start) == fingerprint) return fingerprint;
-    if (!start && start.error().code != Code::kNotFound) return fail(start.error());
-  }
-  const Result<Buffer> bytes = read_declaration(store, run);
-  const Result<RunInfo> info = run_info_from(store, run, bytes);
-  if (info) return fingerprint_of(*bytes);
-  if (info.error().code == Code::kCorrupt) return 0;
-  return fail(info.error().code == Code::kNotFound ? removed_error(run) : info.error());
+  return check_uid(store, run, fingerprint).and_then([&](uint64_t found) {
+    return store.check_copy(run).map([&] { return found; });
+  });
 }
 
 Result<bool> is_in_store(Store& store, const RunId& run) {

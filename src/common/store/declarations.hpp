@@ -22,8 +22,8 @@ Result<std::vector<RunInfo>> list_runs(Store& store, const std::string& name);
 // such run, the name itself.
 Result<RunId> identify_run(Store& store, const RunId& name);
 
-// removed_error() if the run's folder is gone, or is another run's. A damaged or lost declaration proves
-// neither. It returns a fingerprint, with which the next call is quicker. 0 is none.
+// removed_error() if the run's folder is gone, or is another run's or copy's. A damaged or lost declaration
+// proves neither. It returns a fingerprint, with which the next call is quicker. 0 is none.
 Result<uint64_t> check_declaration(Store& store, const RunId& run, uint64_t fingerprint = 0);
 // The same, but false for removed_error().
 Result<bool> is_in_store(Store& store, const RunId& run);

@@ -53,6 +53,10 @@ Result<> ForwardingStore::sync(const std::string& folder) {
   return target().and_then([&](Store* store) { return store->sync(folder); });
 }
 
+Result<> ForwardingStore::check_copy(const RunId& run) {
+  return target().and_then([&](Store* store) { return store->check_copy(run); });
+}
+
 std::vector<Store*> ForwardingStore::parts() {
   const Result<Store*> store = target();
   return store ? (*store)->parts() : Store::parts();

@@ -115,6 +115,10 @@ Result<> withdraw_if_removed(RunFolder& folder, const std::string& key, const Bu
       .and_then([&](bool /*moved*/) { return there; });
 }
 
+Result<bool> has_files_aside(Store& store, const RunId& run) {
+  return step_files_aside(store, run).map([](const std::vector<std::string>& keys) { return !keys.empty(); });
+}
+
 Result<bool> bring_back(Store& store, const RunId& run) {
   const Result<std::vector<std::string>> keys = step_files_aside(store, run);
   if (!keys) return fail(keys.error());

@@ -22,6 +22,7 @@ Result<bool> write_run_file(Store& store, const RunId& run, const std::string& k
 // where its folder was goes aside.
 Result<> withdraw_if_removed(RunFolder& folder, const std::string& key, const Buffer& contents);
 
+Result<bool> has_files_aside(Store& store, const RunId& run);  // Of steps.
 // Moves the files of steps that went aside into the run's folder, if that is back. True if it moved any.
 Result<bool> bring_back(Store& store, const RunId& run);
 

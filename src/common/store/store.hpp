@@ -10,6 +10,7 @@
 namespace tp {
 
 class StoreRoot;
+struct RunId;
 
 struct StoreEntry {
   std::string name;  // Relative to the listed folder.
@@ -77,6 +78,10 @@ class Store {
   virtual Result<> remove(const std::string& key) = 0;
   // Makes durable every file that list() or read() has shown in this folder, even if its writer has died.
   virtual Result<> sync(const std::string& folder) = 0;
+
+  // Copies of a run share its uid. A store whose user is at work on one of them fails with removed_error() if
+  // another is in its place.
+  virtual Result<> check_copy(const RunId& /*run*/) { return {}; }
 
   // The independent stores that this one spreads its files over.
   virtual std::vector<Store*> parts() { return {this}; }

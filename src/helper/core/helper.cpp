@@ -51,6 +51,12 @@ class Helper::Parts {
         feed_(node_, env.kv, config.feed),
         membership_(node_, env.kv, proof_, config.failures, config.pid, std::move(config.dir)) {
     node_.on_written(std::bind_front(&Feed::note_written, &feed_));
+    node_.directory.observe([this] {
+      for (const RunId& id : node_.directory.changed_runs()) {
+        const RunRef run = node_.directory.run(id);
+        workers_.gate().set_opening(id, run ? run->ledger.opening() : Opening());
+      }
+    });
     user_reports_.start(std::bind_front(&Intake::held_by_user, &intake_));
     node_.directory.observe([this, given = config.failures, known = FailureSetting(),
                              tell = std::move(config.on_failures)]() mutable {

@@ -84,7 +84,7 @@ Task<Result<>> Opener::prove(ArrangeRun& request, Instant& deadline) {
   while (lacks_proof(request)) {
     const RunRef known = candidate(request);
     const RunId& id = known->declaration.id;
-    const Inbox<Result<RunMarks>> looking = looks_.look({.run = id, .opened = known->ledger.opened});
+    const Inbox<Result<RunMarks>> looking = looks_.look({.run = id, .opening = known->ledger.opening()});
     // Sends go on in an outage, also those of a rank that opens late. If the run then turns out to have been
     // removed, its blocks go aside, and its writers are told.
     const bool is_live = !known->ledger.parked() && !known->closed() && request.removed.empty();

@@ -25,7 +25,7 @@ Result<RunMarks> read_run_marks(Store& store, const LookAtRun& request) {
   const RunId& id = request.run;
   if (!request.with_marks) {
     return is_in_store(store, id).and_then([&](bool is_there) {
-      return is_earlier_copy(store, id, is_there ? request.opened : 0).map([&](bool is_copy) {
+      return is_earlier_copy(store, id, is_there ? request.opening : Opening()).map([&](bool is_copy) {
         return RunMarks{.is_there = is_there, .is_earlier_copy = is_copy};
       });
     });

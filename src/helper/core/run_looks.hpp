@@ -13,7 +13,7 @@ struct RunMarks {
   bool is_closed = false;
   bool is_finished = false;
   StepIndex end = 0;  // Past its last published step, if it is finished and the look names a last step.
-  bool is_earlier_copy = false;  // If the look names an epoch, and has no marks.
+  bool is_earlier_copy = false;  // If the look names an opening, and has no marks.
   MSGPACK_DEFINE(is_there, owner, is_closed, is_finished, end, is_earlier_copy)
 };
 
@@ -23,9 +23,9 @@ struct LookAtRun {
   RunId run;
   bool with_marks = false;
   std::optional<StepIndex> last;  // As a writer says.
-  uint64_t opened = 0;            // As in Epoch.
+  Opening opening;
   auto operator<=>(const LookAtRun&) const = default;
-  MSGPACK_DEFINE(run, with_marks, last, opened)
+  MSGPACK_DEFINE(run, with_marks, last, opening)
 };
 
 class RunLooks {

@@ -1,10 +1,13 @@
-// What keeps a helper's parts from a store that may not be the pool's.
+// What keeps a helper's parts from a store that may not be the pool's, and from other copies of its runs.
 #pragma once
 
 #include <atomic>
+#include <map>
+#include <mutex>
 
 #include "common/env/workers.hpp"
 #include "common/store/forwarding_store.hpp"
+#include "helper/node/epoch.hpp"
 
 namespace tp {
 
@@ -15,12 +18,17 @@ class StoreGate final : public ForwardingStore {
 
   void set_open(bool open) { open_ = open; }
   [[nodiscard]] Store& behind() const { return store_; }
+  // From now on only a folder with this link is the run's.
+  void set_opening(const RunId& run, const Opening& opening);
+  Result<> check_copy(const RunId& run) override;
 
  private:
   [[nodiscard]] Result<Store*> target() const override;
 
   Store& store_;
   std::atomic<bool> open_ = false;
+  std::mutex mutex_;
+  std::map<RunId, Opening> openings_;
 };
 
 // Keeps all work back until release(), so that a helper which starts well never finds the gate shut.

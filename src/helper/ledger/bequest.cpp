@@ -35,7 +35,7 @@ Result<> bequeath(Store& store, const HelperId& member, const LedgerPart& copy) 
   next.id = ConfigId{checksum(bytes_of(serialize(copy.epoch.id))) | 1U};
   next.pool = copy.epoch.pool;
   return write_snapshot(store, copy.run, next.snapshot,
-                        to_snapshot(merge_states(states, copy.epoch.quorum())), next.opened)
+                        to_snapshot(merge_states(states, copy.epoch.quorum())), next.opening())
       .and_then([&] { return record_epoch(store, copy.run, next); });
 }
 

@@ -88,6 +88,13 @@ Result<Epoch> head_in_folder(RunFolder& store, const RunId& run) {
   return has_past ? first_epoch(store, run, is_closed) : head;
 }
 
+// `link` is the highest that is aside.
+Result<bool> has_anothers_files_aside(Store& store, const RunId& run, const Epoch& link) {
+  return is_earlier_copy(store, run, link.opening()).and_then([&](bool is_copy) {
+    return is_copy ? has_files_aside(store, run) : false;
+  });
+}
+
 // Readers and listings go by these. The snapshot may have been written while the folder was away.
 Result<> mark_stored(Store& store, const RunId& run, const Result<RunInfo>& info, const Epoch& epoch) {
   RunFolder folder(store, run);
@@ -143,6 +150,14 @@ Result<StoredRun> read_run(Store& store, const RunId& run) {
   if (!stored.info && !is_damage(stored.info.error())) return fail(stored.info.error());
   const RunId id = stored.info ? stored.info->declaration.id : run;
   if (id.uid == RunUid::kUnknown) return stored;
+  const auto note_copy = [&] {
+    stored.has_copy_in_place = true;
+    stored.info = fail(Code::kNotFound, "{}", earlier_copy_error(id).message);
+  };
+  if (const Result<> own = stored.is_removed() ? Result<>() : store.check_copy(id); !own) {
+    if (!is_removal(own.error())) return fail(own.error());
+    note_copy();
+  }
   if (!stored.is_removed()) {
     RunFolder folder(store, id);
     Result<Epoch> head = head_in_folder(folder, id);
@@ -152,22 +167,36 @@ Result<StoredRun> read_run(Store& store, const RunId& run) {
   }
   Result<Epoch> later = highest_link(store, aside(id, layout::epoch_folder(id)));
   if (!later) return fail(later.error());
-  if (later->number <= stored.head.number) return stored;
-  if (!stored.is_removed() && stored.head.parked()) {  // Its successor was created in another folder.
-    stored.has_copy_in_place = true;
-    stored.info = fail(Code::kNotFound, "{}", earlier_copy_error(id).message);
+  if (!stored.is_removed() && stored.head.parked()) {
+    // A parked run's successor is created in its own folder.
+    const Result<bool> is_copy =
+        later->number > stored.head.number ? true : has_anothers_files_aside(store, id, *later);
+    if (!is_copy) return fail(is_copy.error());
+    if (*is_copy) note_copy();
   }
+  if (!stored.is_removed() && later->number <= stored.head.number) return stored;
   stored.head = std::move(*later);
   if (stored.is_removed()) return stored;
   std::ignore = bring_back(store, id);  // Or else an assembler does.
   return record_epoch(store, id, stored.head).map([&] { return std::move(stored); });
 }
 
-Result<bool> is_earlier_copy(Store& store, const RunId& run, uint64_t opened) {
-  if (opened <= 1) return false;
-  return list_numbered(store, layout::epoch_folder(run)).map([&](const auto& links) {
-    return !links.empty() && links.rbegin()->first < opened;
-  });
+Result<bool> is_earlier_copy(Store& store, const RunId& run, const Opening& opening) {
+  if (!opening.is_resumption()) return false;
+  const auto is_foreign = [&](uint64_t number) {
+    return read_file<Epoch>(store, layout::epoch(run, number), FileKind::kEpoch).map([&](const Epoch& link) {
+      const Opening found = link.opening();
+      return found.number != opening.number || (opening.id != ConfigId{} && found.id != opening.id);
+    });
+  };
+  Result<bool> foreign = is_foreign(opening.number);
+  if (!foreign && foreign.error().code == Code::kNotFound) {
+    foreign = list_numbered(store, layout::epoch_folder(run)).and_then([&](const auto& links) {
+      const auto next = links.lower_bound(opening.number);
+      return next == links.end() ? Result<bool>(true) : is_foreign(next->first);
+    });
+  }
+  return !foreign && is_damage(foreign.error()) ? false : foreign;
 }
 
 Error earlier_copy_error(const RunId& run) {
@@ -202,14 +231,16 @@ Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool
 Result<> record_epoch(Store& store, const RunId& run, const Epoch& epoch) {
   const Result<RunInfo> info = read_run_info(store, run);
   if (!info && !is_damage(info.error())) return fail(info.error());
-  const Result<bool> is_copy = info ? is_earlier_copy(store, run, epoch.opened) : false;
+  const Result<bool> is_copy = info ? is_earlier_copy(store, run, epoch.opening()) : false;
   if (!is_copy) return fail(is_copy.error());
   const bool is_away = *is_copy || (!info && info.error().code == Code::kNotFound);
   const std::string home = layout::epoch(run, epoch.number);
   const std::string key = is_away ? aside(run, home) : home;
   if (epoch.parked() && !is_away) {
-    if (Result<> marked = mark_stored(store, run, info, epoch); !marked)
-      return marked.map_error(try_again_if_removed);
+    // The link says that the folder has all of the run.
+    const Result<> marked =
+        bring_back(store, run).and_then([&](bool /*moved*/) { return mark_stored(store, run, info, epoch); });
+    if (!marked) return marked.map_error(try_again_if_removed);
   }
   if (epoch.id == ConfigId{}) return {};  // The start of a chain has no link.
   RunFolder folder(store, run);
@@ -219,7 +250,7 @@ Result<> record_epoch(Store& store, const RunId& run, const Epoch& epoch) {
   const auto put = [&](const std::string& place) {
     return store.put(place, {wrap(FileKind::kEpoch, epoch)});
   };
-  if (*is_copy) return put(key);
+  if (is_away) return put(key);
   return write_run_file(store, run, home, put).map([](bool /*is_home*/) {});
 }
 
@@ -258,11 +289,11 @@ Result<> mark_finished(Store& store, const RunId& run) {
 }
 
 Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, LedgerSnapshot snapshot,
-                        uint64_t opened) {
+                        const Opening& opening) {
   snapshot.pool = later_release();
   const std::string key = layout::ledger(run, number);
   const Buffers contents{wrap(FileKind::kLedgerSnapshot, snapshot)};
-  return is_earlier_copy(store, run, opened).and_then([&](bool is_copy) {
+  return is_earlier_copy(store, run, opening).and_then([&](bool is_copy) {
     if (is_copy) return store.create(aside(run, key), contents).map([](bool /*is_first*/) {});
     return create_file(store, run, key, contents);
   });

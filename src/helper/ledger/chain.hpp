@@ -18,9 +18,9 @@ struct StoredRun {
 // kConflict if an earlier release has left the run with members, or it has them under another name.
 Result<StoredRun> read_run(Store& store, const RunId& run);
 
-// A copy of an idle run has its uid. True if the folder is such a copy, from before the ledger was taken out
-// of the store in the epoch `opened`: that link is created in the folder itself.
-Result<bool> is_earlier_copy(Store& store, const RunId& run, uint64_t opened);
+// A copy of an idle run has its uid. True if the folder comes from one that was made before this opening,
+// however far it has gone since, or if it is still being copied.
+Result<bool> is_earlier_copy(Store& store, const RunId& run, const Opening& opening);
 Error earlier_copy_error(const RunId& run);
 
 // kConflict if `head` has members in a pool of another name.
@@ -39,7 +39,7 @@ Result<> mark_finished(Store& store, const RunId& run);
 // A snapshot is data, and decides nothing. Racing drivers may offer different ones for one number. Each has
 // all that was chosen, and the first stays.
 Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, LedgerSnapshot snapshot,
-                        uint64_t opened = 0);
+                        const Opening& opening = {});
 // Snapshot 0 is empty.
 Result<MergedLedger> read_snapshot(Store& store, const RunId& run, uint64_t number);
 

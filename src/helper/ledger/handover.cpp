@@ -232,7 +232,7 @@ Task<Result<Epoch>> Handover::put_away(Epoch next, MergedLedger ledger) {
   if (ledger.problem.at_fault.empty() && !ledger.problem.permanent && !ledger.problem.is_damage)
     ledger.problem = {};  // Its folder is away.
   const Result<> written = co_await node_.in_store(Lane::kControl, write_snapshot, id_, next.snapshot,
-                                                   to_snapshot(ledger), next.opened);
+                                                   to_snapshot(ledger), next.opening());
   co_return written.map([&] { return std::move(next); });
 }
 

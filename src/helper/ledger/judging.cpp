@@ -65,12 +65,14 @@ std::optional<Epoch> accepted_successor(const MemberStates& states) {
 
 Epoch successor_of(const Epoch& from, EpochKind kind, bool quorum_is_lost) {
   const uint64_t number = quorum_is_lost ? (from.number / kEra + 1) * kEra : from.number + 1;
+  const Opening opening = from.parked() && has_members(kind) ? Opening{number} : from.opening();
   return {.number = number,
           .kind = kind,
           .snapshot = from.parked() || has_members(kind) ? from.snapshot : number,
           .follows = from.number,
-          .opened = from.parked() && has_members(kind) ? number : from.opened,
-          .failures = from.failures};
+          .opened = opening.number,
+          .failures = from.failures,
+          .opened_id = opening.id};
 }
 
 bool store_judges(const Epoch& from, const Epoch& next) { return from.parked() || next.number % kEra == 0; }

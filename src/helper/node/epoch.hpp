@@ -17,6 +17,18 @@ struct Identity {
   MSGPACK_DEFINE(id, incarnation, address, domain)
 };
 
+// The link that took a ledger out of the store. It is created in the run's folder itself, so it tells that
+// folder from the run's other copies, which have the same uid.
+struct Opening {
+  uint64_t number = 0;
+  ConfigId id{};  // Earlier releases did not pass it on.
+  auto operator<=>(const Opening&) const = default;
+  MSGPACK_DEFINE(number, id)
+
+  // Before its first opening, a run has nothing to copy.
+  [[nodiscard]] bool is_resumption() const { return number > 1; }
+};
+
 // Stored as FileKind::kEpoch. Its first three fields are those of EpochLink. Epoch 0 is parked and empty.
 struct Epoch {
   uint64_t number = 0;
@@ -34,9 +46,11 @@ struct Epoch {
   // Parked in the middle of its closing, since its folder was away. It takes no blocks, and the next `close`
   // goes on from there.
   bool is_half_closed = false;
+  ConfigId opened_id{};  // The id of the epoch `opened`, if that is an earlier one.
   MSGPACK_DEFINE(number, kind, snapshot, follows, opened, id, members, failures, pool, has_backlog, folder,
-                 is_half_closed)
+                 is_half_closed, opened_id)
 
+  [[nodiscard]] Opening opening() const { return {opened, opened == number ? id : opened_id}; }
   [[nodiscard]] size_t names() const { return domains_to_bear(failures); }
   [[nodiscard]] size_t quorum() const { return quorum_to_bear(failures); }
   [[nodiscard]] bool parked() const { return !has_members(kind); }
