@@ -1,11 +1,15 @@
 # Helpers miss a restore of etcd that was compacted
 
-This is not fixed.
-
 **Found** by a tester of the operator's tools. etcd is backed up. The helpers are later restarted in their folders, and a newer run has blocks saved.
 etcd is then restored, with its revision moved past the old one and compacted there, before the helpers reach it. No helper restarts, each takes no further part, and the job stays BUSY.
-SIGTERM ends each with status 0 and no ledger parked, so deleting the folders loses the saved blocks. It still shows with the fix for [a displaced helper](displaced-helper-ended-as-drained.md).
+SIGTERM ends each with status 0 and no ledger parked, so deleting the folders loses the saved blocks.
 
-**Cause,** read from the code. `History::has_witness` takes "has been compacted" as proof that nothing went back. `Membership::maintain` then takes the helper's own earlier entry for a newcomer's, although it is among its `former` incarnations.
+**Cause.** `History` took "has been compacted" as proof that nothing went back. `Membership` then took the helper's own earlier entry for a newcomer's.
 
-**Test.** None yet. With etcd 3.4, puts to another key and `compact` make that state.
+**Fix.** A helper whose last revision has been compacted cannot tell, so it restarts as after a restore. It leaves no word for the others, or one long pause would restart the pool. An entry that is older than a helper's own never displaces it.
+
+Comparing the new listing with the old copy would spare that restart, but misses a backup that only lacks newer keys.
+
+**Test.** `test_a_restore_whose_revision_was_bumped_and_compacted` in `tests/cli/test_etcd_gone_back.py`.
+
+**Cost.** A helper that is out of touch for longer than etcd keeps its history restarts. A new watch may take one more read.

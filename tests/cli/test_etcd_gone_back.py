@@ -140,3 +140,43 @@ def test_a_mere_restart_of_etcd_restarts_nobody(cluster):
     save(open_run(cluster.file, run="r"), 0)
     cluster.drain(*OLD)
     assert not any(restarts(cluster, name) for name in OLD)
+
+
+def compact(cluster, revision):
+    """Takes etcd's revision past this one, and compacts it there."""
+    while (now := int(cluster.etcd.call("kv/put", {"key": "eA=="})["header"]["revision"])) <= revision:
+        pass
+    cluster.etcd.call("kv/compaction", {"revision": now, "physical": True})
+
+
+@pytest.mark.parametrize("since_the_backup", ["a run", "a restart and a run"])
+def test_a_restore_whose_revision_was_bumped_and_compacted(cluster, since_the_backup):
+    backup = cluster.back_up()
+    if since_the_backup != "a run":
+        cluster.kill()
+        cluster.start(*OLD)
+    run = open_run(cluster.file, run="r")
+    save(run, 0, [0, 1])
+    cluster.signal(signal.SIGSTOP, *OLD)
+    cluster.restore_etcd(backup)
+    compact(cluster, 100)
+    cluster.signal(signal.SIGCONT, *OLD)
+    all_restart_once(cluster)
+    cluster.drain(*OLD)
+    cluster.start(*OLD)
+    save(run, 0, [2, 3])
+    assert_published(cluster.store, [0])
+
+
+def test_a_compaction_of_what_all_have_seen_restarts_nobody(cluster):
+    cluster.start("n1")
+    cluster.drain("n1")
+    save(open_run(cluster.file, run="r"), 0)
+    seen = cluster.etcd.call("maintenance/status", {})["header"]["revision"]
+    assert_published(cluster.store, [0])
+    cluster.status()
+    cluster.etcd.call("kv/compaction", {"revision": seen, "physical": True})
+    cluster.etcd.kill()
+    cluster.etcd.start()
+    cluster.drain(*OLD)
+    assert not any(restarts(cluster, name) for name in OLD)

@@ -32,7 +32,7 @@ Membership::Membership(Node& node, Kv& kv, StoreProof& proof, FailureSetting kno
                        std::string dir)
     : node_(node), proof_(proof), known_(known), pid_(pid), dir_(std::move(dir)), changed_(node.loop) {
   node_.directory.observe([this] {
-    joined_ = joined_ || node_.directory.helper(node_.self.incarnation) != nullptr;
+    if (const HelperEntry* own = node_.directory.helper(node_.self.incarnation)) joined_ = own->modified;
     changed_.ring();
   });
   proof_.observe([this] { changed_.ring(); });
@@ -71,8 +71,9 @@ Task<> Membership::maintain() {
       continue;
     }
     const HelperEntry* now = node_.directory.helper(node_.self.id);
+    // An entry that is older than its own has come from a backup.
     const bool is_anothers = now != nullptr && now->identity.incarnation != node_.self.incarnation &&
-                             (joined_ || is_of_another_folder(*now));
+                             (joined_ ? now->modified > *joined_ : is_of_another_folder(*now));
     if (is_anothers && !joined_ && !node_.draining()) {
       if (!std::exchange(has_waited, true)) {
         spdlog::warn("the helper at {} has the id '{}'; this one joins once that has gone",

@@ -33,7 +33,7 @@ class Membership {
   int64_t pid_;
   std::string dir_;
   bool asked_to_join_ = false;
-  bool joined_ = false;
+  std::optional<Revision> joined_;  // That of its latest entry.
   bool displaced_ = false;
   bool leaving_ = false;
   Bell changed_;

@@ -200,7 +200,9 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   if (!network) return fail(network.error());
   EtcdConfig etcd = etcd_config(pool);
   // Only a new incarnation weighs its disk against etcd.
-  etcd.on_gone_back = [] { restart_process("etcd has been emptied or restored"); };
+  etcd.on_gone_back = [] {
+    restart_process("etcd has been emptied or restored, or compacted past what this helper knows");
+  };
   const std::unique_ptr<Kv> kv = open_etcd(*loop, std::move(etcd));
   const std::unique_ptr<Workers> workers = loop->workers();
   // Each lane gets a thread now, before a burst in another can take the last that the system allows.

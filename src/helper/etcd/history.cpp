@@ -76,41 +76,52 @@ void History::note(const KvChange& change) {
   if (change.value && change.modified > witness_.modified) witness_ = change;
 }
 
-// Others may have taken etcd's revision past the old one again.
-Task<Result<bool>> History::has_witness() {
-  const KvChange witness = witness_;
-  if (witness.modified == 0) co_return true;
-  const Result<Reply> reply = co_await read(witness.key);
-  if (!reply) co_return fail(reply.error());
-  if (const KvChange now = first_key(*reply); now.value && now.modified <= witness.modified)
-    co_return is_same(now, witness);
-  Task call =
-      gateway_.call(gateway_.messages().list(witness.key, "", 1, witness.modified), gateway_.patience());
+// Nothing if that revision has been compacted.
+Task<Result<std::optional<KvChange>>> History::read_past(std::string key, Revision revision) {
+  Task call = gateway_.call(gateway_.messages().list(key, "", 1, revision), gateway_.patience());
   const Result<Reply> then = co_await call;
-  if (!then && then.error().message.ends_with("has been compacted")) co_return true;
-  co_return then.map([&](const Reply& past) { return is_same(first_key(past), witness); });
+  if (!then && then.error().message.ends_with("has been compacted")) co_return std::nullopt;
+  co_return then.map([](const Reply& past) { return std::optional(first_key(past)); });
+}
+
+// Others may have taken etcd's revision past the old one again.
+Task<Result<History::Past>> History::find_witness(Revision seen) {
+  const KvChange witness = witness_;
+  if (witness.modified != 0) {
+    const Result<Reply> reply = co_await read(witness.key);
+    if (!reply) co_return fail(reply.error());
+    Result<std::optional<KvChange>> row = first_key(*reply);
+    if (!(*row)->value || (*row)->modified > witness.modified)
+      row = co_await read_past(witness.key, witness.modified);
+    if (!row) co_return fail(row.error());
+    if (*row && !is_same(**row, witness)) co_return Past::kBroken;
+    if (*row && witness.modified >= seen) co_return Past::kIntact;
+  }
+  const Result<std::optional<KvChange>> last = co_await read_past(kMark, seen);
+  co_return last.map([](const auto& row) { return row ? Past::kIntact : Past::kCompacted; });
 }
 
 Task<bool> History::confirm(Revision seen) {
   if (!on_gone_back_ || (seen == 0 && mark_.id == 0)) co_return true;
   if (gone_back_) co_return false;
-  seen = std::max(seen, gateway_.newest_revision());
+  const Revision newest = std::max(seen, gateway_.newest_revision());
   const Mark known = mark_;
   const int64_t asked_ms = loop_.unix_ms();
   Task reading = read(kMark);
   const Result<Reply> reply = co_await reading;
   if (!reply) co_return false;
   Mark mark = mark_in(*reply);
-  Result<bool> intact =
-      reply->revision >= seen && (known.id == 0 || (mark.id == known.id && mark.modified >= known.modified));
-  if (*intact) intact = co_await has_witness();
-  if (!intact) co_return false;
+  Result<Past> past = Past::kBroken;
+  if (reply->revision >= newest &&
+      (known.id == 0 || (mark.id == known.id && mark.modified >= known.modified)))
+    past = co_await find_witness(seen);
+  if (!past) co_return false;
   const bool has_word = known.id != 0 && mark.broken_ms > known.broken_ms && mark.broken_ms >= began_ms_;
-  if (*intact && !has_word) {
+  if (*past == Past::kIntact && !has_word) {
     sure_ms_ = asked_ms;
     co_return true;
   }
-  if (!*intact && mark.broken_ms < sure_ms_) {
+  if (*past == Past::kBroken && mark.broken_ms < sure_ms_) {
     mark.broken_ms = sure_ms_;
     const Result<Reply> told = co_await write(mark);
     if (!told || !told->succeeded) co_return false;

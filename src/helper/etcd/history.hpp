@@ -1,6 +1,7 @@
 // Notices that etcd has gone back in time: it was emptied, or restored from a backup. That breaks every
 // watch, so it looks before each new one. A client that notices leaves word in a mark, for those that
-// began before but had not seen enough to tell.
+// began before but had not seen enough to tell. A client whose last revision has been compacted cannot tell.
+// It takes etcd to have gone back, but leaves no word.
 #pragma once
 
 #include "helper/etcd/gateway.hpp"
@@ -25,13 +26,16 @@ class History {
     MSGPACK_DEFINE(id, broken_ms)
   };
 
+  enum class Past : uint8_t { kIntact, kCompacted, kBroken };
+
   static Mark mark_in(const Reply& reply);
   Task<Result<Reply>> write(Mark mark);
   Task<> begin();
   Task<> beat();
   void note_waking();
   Task<Result<Reply>> read(const std::string& key);
-  Task<Result<bool>> has_witness();
+  Task<Result<std::optional<KvChange>>> read_past(std::string key, Revision revision);
+  Task<Result<Past>> find_witness(Revision seen);
 
   Loop& loop_;
   Gateway& gateway_;
