@@ -6,4 +6,6 @@
 
 **Cause.** Position columns are matched without regard to case, and `Z` sorts first.
 
-**Not fixed.** `test_vtk_places_particles_by_z_and_not_by_their_charge` is expected to fail.
+**Fix.** A lone capital comes last, and places nothing beside a lone small letter or two other places.
+
+**Test.** `test_particles_are_placed_by_z_and_not_by_their_charge`.

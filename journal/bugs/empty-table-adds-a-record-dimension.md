@@ -6,4 +6,6 @@
 
 **Cause.** To netCDF a length of 0 means unlimited, so the file gets a second record dimension.
 
-**Not fixed.** `test_a_table_with_no_rows_adds_no_record_dimension` is expected to fail.
+**Fix.** In netCDF such a table has one row, with no data. Its `TABLE_size` is 0.
+
+**Test.** `test_a_table_with_no_rows_adds_no_record_dimension`.

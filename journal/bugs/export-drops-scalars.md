@@ -6,4 +6,6 @@
 
 **Cause.** No file is written for a step that has no array, and only a scalar's value is written.
 
-**Not fixed.** `test_vtk_has_the_scalars_of_steps_that_put_no_array` is expected to fail.
+**Fix.** `NAME-scalars.pvd` has every step if some step has no array. Scalars are masked and described as arrays are, in the plug-in too, and a fourth or fifth axis has its coordinates in the field data.
+
+**Test.** `test_vtk_has_the_scalars_of_steps_that_put_no_array`, `test_scalars_and_a_fourth_axis_are_described`.

@@ -6,4 +6,6 @@
 
 **Cause.** A field counts as present only in steps that have its coarsest level.
 
-**Not fixed.** `test_vtk_has_the_steps_that_put_only_a_fine_level` is expected to fail.
+**Fix.** AMR has a field in every step that has any of its levels. In the export and the plug-in, the last coarsest level before that step places them.
+
+**Test.** `test_a_step_with_only_a_fine_level_has_it_in_its_place`.

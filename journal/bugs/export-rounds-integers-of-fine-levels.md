@@ -6,4 +6,6 @@
 
 **Cause.** `survey.cpp` looks for wide integers only in the coarsest level's statistics.
 
-**Not fixed.** `test_vtk_keeps_the_large_integers_of_a_fine_level` is expected to fail.
+**Fix.** VTK masks integers only if no level has a large one. It no longer shares xarray's flag, which also rounded those with a `scale_factor`.
+
+**Test.** `test_vtk_keeps_the_large_integers_of_a_fine_level`.

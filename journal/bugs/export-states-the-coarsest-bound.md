@@ -6,4 +6,6 @@
 
 **Cause.** `vtk_notes.cpp` takes the bound from the coarsest level.
 
-**Not fixed.** It has no test yet.
+**Fix.** The bound is that of all levels.
+
+**Test.** `test_vtk_states_a_bound_that_holds_on_all_levels`.

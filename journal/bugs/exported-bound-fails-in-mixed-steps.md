@@ -6,4 +6,8 @@
 
 **Cause.** `error_bound.cpp` keeps the largest bound of each kind, and both are stated for all steps.
 
-**Not fixed.** `test_an_exported_bound_holds_for_steps_with_different_kinds_of_bound` is expected to fail.
+**Fix.** A kind of bound is stated only if it holds for all steps and levels. In a mix, a pointwise bound counts as its share of the step's largest value.
+
+**Test.** `test_an_exported_bound_holds_for_steps_with_different_kinds_of_bound`.
+
+**Cost.** Opening a dataset with such a mix reads its steps twice.

@@ -6,4 +6,8 @@
 
 **Cause.** `survey.cpp` does not refuse a change of `valid_min`, `valid_max` or `valid_range`, and the last one wins.
 
-**Not fixed.** `test_a_later_valid_range_masks_no_earlier_step` is expected to fail.
+**Fix.** The limits are the widest of any step, or none if a step has none.
+
+**Test.** `test_a_later_valid_range_masks_no_earlier_step`.
+
+**Cost.** A cell outside only its own step's limits is not masked, as it is not by our reader.

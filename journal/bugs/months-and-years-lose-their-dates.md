@@ -6,4 +6,6 @@
 
 **Cause.** The export rewrites `months since` as `months after`.
 
-**Not fixed.** `test_cdo_dates_steps_that_are_counted_in_months` is expected to fail.
+**Fix.** A date that xarray cannot decode is written with "Since". CDO ignores the case, and xarray leaves the numbers alone, where "since" would keep it from opening the file at all. That also mends exports with an unknown calendar, or with `noleap` and a step without a time, which did not open.
+
+**Test.** `test_cdo_dates_steps_that_are_counted_in_months`, `test_times_that_xarray_cannot_decode_stay_numbers`.

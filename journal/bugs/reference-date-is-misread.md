@@ -6,4 +6,6 @@
 
 **Cause.** `units.cpp` accepts these forms, and passes the date on as it was spelt.
 
-**Not fixed.** `test_a_reference_date_keeps_an_hour_without_minutes` is expected to fail.
+**Fix.** The date is parsed in its calendar, moved to UTC and written in one spelling.
+
+**Test.** `test_all_readers_take_a_reference_date_alike`.

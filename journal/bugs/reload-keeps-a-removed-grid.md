@@ -6,4 +6,6 @@
 
 **Cause.** `_vtk/catalog.py` takes the new run's steps for those that it knows under the same name and numbers.
 
-**Not fixed.** It has no test yet.
+**Fix.** The catalog starts again if a run's uid has changed. A time that differs from a step's only by rounding now picks that step, not the one before.
+
+**Test.** `test_reloading_knows_a_new_run_of_the_same_name`.

@@ -6,4 +6,6 @@
 
 **Cause.** Coordinates are no part of a grid's key, so the newest run's serve for all steps.
 
-**Not fixed.** `test_paraview_shows_each_step_of_a_timeline_at_its_own_coordinates` is expected to fail.
+**Fix.** A grid's key has its coordinates, which are read once for each run.
+
+**Test.** `test_paraview_shows_each_step_of_a_timeline_at_its_own_coordinates`.

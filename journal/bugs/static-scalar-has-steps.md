@@ -6,4 +6,6 @@
 
 **Cause.** `dataset.cpp` keeps only static fields of boxes free of steps.
 
-**Not fixed.** `test_a_static_scalar_has_no_step_dimension` is expected to fail.
+**Fix.** Every kind of static field is kept free of steps. Zarr and netCDF can now write an array with no axes.
+
+**Test.** `test_static_scalars_texts_and_tables_have_no_step_dimension`.

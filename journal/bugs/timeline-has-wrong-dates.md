@@ -6,4 +6,6 @@
 
 **Cause.** The calendar is dropped with units that differ, and a run that has no units gets another's.
 
-**Not fixed.** `test_a_timeline_keeps_the_calendar_on_which_its_runs_agree` is expected to fail.
+**Fix.** Units and calendars are compared apart, each by its meaning. A step with neither takes those of later steps only within its own run.
+
+**Test.** `test_a_timeline_keeps_the_calendar_on_which_its_runs_agree`, `test_a_run_without_time_units_does_not_take_those_of_its_restart`.

@@ -6,4 +6,8 @@
 
 **Cause.** VTK's AMR has one ratio for a level, that of x. The export and the ParaView reader give it any spacing.
 
-**Not fixed.** `test_a_level_with_unequal_ratios_hides_only_the_cells_that_it_covers` is expected to fail.
+**Fix.** A series whose levels do not nest in some step is VTK's non-overlapping AMR, in which we mark the cells that a finer level wholly covers. That also mends boxes that cover half a coarse cell, and nodal levels. The mark `REFINEDCELL` alone was not enough: a slice had the area 68 for 64, so those cells are hidden too. Repeating cells to even the ratios out would have written values that nobody sent.
+
+**Test.** `test_exactly_the_covered_cells_are_hidden`.
+
+**Cost.** An export of levels reads each step's index twice, since a series has one type. Loaded without its finer levels, such a series has holes where they lie.

@@ -6,4 +6,6 @@
 
 **Cause.** VTK needs nested levels. `add_level` neither checks that nor adds empty parents.
 
-**Not fixed.** `test_vtk_reads_levels_that_are_not_nested` is expected to fail.
+**Fix.** As for [unequal ratios](unequal-ratios-hide-the-wrong-cells.md). The plug-in must name its type before it reads any box, so it keeps overlapping AMR if the ratios are even, but always marks the cells itself.
+
+**Test.** `test_exactly_the_covered_cells_are_hidden[apart]`.

@@ -6,4 +6,6 @@
 
 **Cause.** The range is not widened by the error bound.
 
-**Not fixed.** `test_a_valid_range_masks_no_lossy_cell_that_was_sent_within_it` is expected to fail.
+**Fix.** The limits are widened by the error bound, and the declared ones kept as such as `declared_valid_range`. Clamping the values instead would have made the export differ from the reader.
+
+**Test.** `test_a_valid_range_masks_no_lossy_cell_that_was_sent_within_it`.

@@ -232,6 +232,7 @@ def _units(described: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]
 
 def _with_dates(dataset: xarray.Dataset, name: str, units: str, use_cftime: bool | None) -> xarray.Dataset:
     """Decodes the steps' times, if every step has one and the units name a date."""
+    units = units.replace(" Since ", " since ")  # So that a warning says why they cannot be decoded.
     if name not in dataset.coords or "since" not in units or np.isnan(dataset[name].values).any():
         return dataset
     names = dataset.variables.keys() & {name, dataset[name].attrs.get("bounds")}

@@ -2,8 +2,11 @@
 #pragma once
 
 #include <bit>
+#include <limits>
 
-#include "common/base/box.hpp"
+#include "common/codec/cells.hpp"
+#include "common/format/missing_value.hpp"
+#include "results/reader/tiles.hpp"
 
 namespace tp {
 
@@ -22,31 +25,25 @@ std::vector<T> with_component_axis(Dtype dtype, std::vector<T> entries, T entry)
   return entries;
 }
 
-// An array cut into equal tiles, numbered in C order. Those at the far edges are cut short.
-class Tiles {
- public:
-  Tiles(const Box& array, const Point& tile) : array_(array), tile_(tile) {
-    for (size_t axis = 0; axis < kMaxAxes; ++axis)
-      counts_[axis] = (array.lengths()[axis] + tile[axis] - 1) / tile[axis];
-  }
+// A complex value lacks data only if both its parts have the mark. Formats that mask each part by itself get
+// NaN for those. Other fields' cells stay as they are.
+inline void mask_complex_values(const FieldSpec& field, std::span<std::byte> cells) {
+  if (!is_complex(field.dtype)) return;
+  with_scalar(field.dtype, [&]<class T>(T /*zero*/) {
+    using Parts = std::array<T, 2>;
+    constexpr T kNoData = std::numeric_limits<T>::quiet_NaN();
+    for (const double mark : marks_of(field)) {
+      for (size_t at = 0; at < cells.size(); at += sizeof(Parts)) {
+        if (codec::load<Parts>(&cells[at]) == Parts{static_cast<T>(mark), static_cast<T>(mark)})
+          codec::store(&cells[at], Parts{kNoData, kNoData});
+      }
+    }
+  });
+}
 
-  [[nodiscard]] uint64_t size() const { return Box::of({}, counts_).cells(); }
-  [[nodiscard]] Point position(uint64_t number) const {
-    Point at{};
-    for (size_t axis = kMaxAxes; axis-- > 0; number /= counts_[axis]) at[axis] = number % counts_[axis];
-    return at;
-  }
-  [[nodiscard]] Box box(uint64_t number) const {
-    Point first = position(number);
-    for (size_t axis = 0; axis < kMaxAxes; ++axis)
-      first[axis] = array_.first()[axis] + first[axis] * tile_[axis];
-    return intersect(Box::of(first, tile_), array_);
-  }
-
- private:
-  Box array_;
-  Point tile_;
-  Point counts_{};
-};
+// Those that remain to be masked after that.
+inline std::vector<double> marks_of_numbers(const FieldSpec& field) {
+  return is_complex(field.dtype) ? std::vector<double>() : marks_of(field);
+}
 
 }  // namespace tp

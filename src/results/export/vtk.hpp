@@ -8,10 +8,12 @@
 namespace tp {
 
 // `folder` must be absent or empty. The fields on the most used grid make NAME.pvd, and those on each other
-// grid NAME-FIELD.pvd, and a table NAME-TABLE.pvd. The .pvd files are written last.
+// grid NAME-FIELD.pvd, and a table NAME-TABLE.pvd. If a step has only scalars and texts, NAME-scalars.pvd has
+// all steps. Levels also get a .vthb.series, since ParaView takes only the coarsest from a .pvd. These lists
+// are written last.
 Result<> export_vtk(const Dataset& dataset, const std::filesystem::path& folder, const Progress& progress);
 
-// A sentence for each field whose cells without data are not NaN in the export.
+// A sentence for each way in which the export differs from what its user expects.
 std::vector<std::string> vtk_remarks(const Dataset& dataset);
 
 }  // namespace tp

@@ -4,8 +4,8 @@
 #include <deque>
 #include <set>
 
-#include "common/format/box_tree.hpp"
 #include "results/export/vtk_image.hpp"
+#include "results/export/vtk_nesting.hpp"
 
 namespace tp {
 namespace {
@@ -103,43 +103,101 @@ std::array<CellAxis, 3> cell_axes(const FieldSpec& field, const VtkGrid& grid) {
   return axes;
 }
 
-class LevelsWriter {
- public:
-  LevelsWriter(std::filesystem::path path, const Step& step, const FieldSpec& coarsest, Attributes notes)
-      : path_(std::move(path)),
-        step_(step),
-        coarsest_(coarsest),
-        whole_(axes_in(coarsest)),
-        notes_(std::move(notes)) {
-    std::string directions;
-    for (const size_t place : {2, 1, 0}) directions.append(whole_[place].cells > 0 ? 1 : 0, "ZYX"[place]);
-    const pugi::xml_node file =
-        add_element(document_, "VTKFile", {{"type", "vtkOverlappingAMR"}, {"version", "1.1"}});
-    levels_ = add_element(file, "vtkOverlappingAMR",
-                          {{"origin", xyz(whole_, &CellAxis::face)}, {"grid_description", directions}});
-  }
+// From the coarsest on.
+struct Levels {
+  std::vector<std::vector<LevelField>> fields;
+  std::vector<PlacedLevel> places;
+};
 
-  // From the coarsest on.
-  Result<> add_level(std::span<const LevelField> fields) {
-    const FieldSpec level = placed_over(coarsest_, step_.spec(*fields[0].result));
+Result<Levels> levels_of(const Step& step, std::span<const VtkArray> arrays, const FieldSpec& coarsest) {
+  std::map<uint32_t, std::vector<LevelField>> by_number;
+  for (const VtkArray& array : arrays) {
+    const auto results = step.load(step.outline().ids_of(array.field().name));
+    if (!results) return fail(results.error());
+    for (const FieldResult* result : *results) {
+      LevelField field{result, array.may_mask()};
+      for (const StoredBlock& block : result->blocks) field.blocks[corners_of(block.box)] = &block;
+      by_number[step.outline().entry(result->field).level].push_back(std::move(field));
+    }
+  }
+  Levels levels;
+  for (auto& [number, fields] : by_number) {
+    const FieldSpec level = placed_over(coarsest, step.spec(*fields[0].result));
     for (const LevelField& field : fields) {
-      const FieldSpec other = placed_over(coarsest_, step_.spec(*field.result));
+      const FieldSpec other = placed_over(coarsest, step.spec(*field.result));
       if (std::tie(other.shape, other.origin, other.spacing) ==
           std::tie(level.shape, level.origin, level.spacing))
         continue;
       return fail(
           Code::kInvalid,
           "fields '{}' and '{}' have different grids on level {} of step {}: export them apart, with --field",
-          level.name, other.name, step_.outline().entry(field.result->field).level, step_.number());
+          level.name, other.name, number, step.number());
     }
     if (std::ranges::max(level.shape) > INT32_MAX)
       return fail(Code::kInvalid, "a level of field '{}' has more cells along an axis than VTK allows",
                   level.name);
-    const std::string number = std::to_string(level_count_++);
+    levels.places.emplace_back(level, patches_of(fields));
+    levels.fields.push_back(std::move(fields));
+  }
+  return levels;
+}
+
+// VTK's marks for the `covered` cells of a patch, which are in C order.
+void add_marks(VtkFile& file, pugi::xml_node parent, const VtkGrid& grid, const Box& box,
+               std::vector<bool> covered) {
+  constexpr std::byte kRefinedAndHidden{
+      8 | 32};  // Outside overlapping AMR, ParaView slices cells that are only refined.
+  const Extent strides{box.extent[1] * box.extent[2], box.extent[2], 1};
+  const auto write = [&grid, strides, covered = std::move(covered)](OutputFile& output,
+                                                                    uint64_t offset) -> Result<> {
+    const auto at = [&](size_t place, uint64_t cell) {
+      return grid[place].stretches[0].cell_at(cell) * strides[grid[place].stored];
+    };
+    std::vector<std::byte> marks(grid[2].size);
+    for (uint64_t row = 0; row < grid[0].size * grid[1].size; ++row) {
+      const uint64_t first = at(0, row / grid[1].size) + at(1, row % grid[1].size);
+      for (uint64_t x = 0; x < marks.size(); ++x)
+        marks[x] = covered[first + at(2, x)] ? kRefinedAndHidden : std::byte{};
+      if (Result<> done = output.write_at(offset + row * marks.size(), marks); !done) return done;
+    }
+    return {};
+  };
+  file.add_large(parent, "vtkGhostType", Dtype::kUint8, cells_in(box.extent), write);
+}
+
+class LevelsWriter {
+ public:
+  LevelsWriter(std::filesystem::path path, const Step& step, const LevelFrame& frame, const Levels& levels,
+               Attributes notes)
+      : path_(std::move(path)),
+        step_(step),
+        frame_(frame),
+        levels_(levels),
+        whole_(axes_in(levels.places[0].grid)),
+        notes_(std::move(notes)) {}
+
+  Result<> write() {
+    std::string directions;
+    for (const size_t place : {2, 1, 0}) directions.append(whole_[place].cells > 0 ? 1 : 0, "ZYX"[place]);
+    const char* type = frame_.nests ? "vtkOverlappingAMR" : "vtkNonOverlappingAMR";
+    pugi::xml_document document;
+    const pugi::xml_node root =
+        add_element(add_element(document, "VTKFile", {{"type", type}, {"version", "1.1"}}), type,
+                    {{"origin", xyz(whole_, &CellAxis::face)}, {"grid_description", directions}});
+    for (size_t number = 0; number < levels_.places.size(); ++number) {
+      if (Result<> done = add_level(root, number); !done) return done;
+    }
+    return write_new_file(path_, {bytes_of(xml_text(document))});
+  }
+
+ private:
+  Result<> add_level(pugi::xml_node root, size_t number) {
+    const FieldSpec& level = levels_.places[number].grid;
     const pugi::xml_node list = add_element(
-        levels_, "Block", {{"level", number}, {"spacing", xyz(axes_in(level), &CellAxis::spacing)}});
+        root, "Block",
+        {{"level", std::to_string(number)}, {"spacing", xyz(axes_in(level), &CellAxis::spacing)}});
     size_t index = 0;
-    for (const BoxTree::Item& item : patches_of(fields)) {
+    for (const BoxTree::Item& item : patches_of(levels_.fields[number])) {
       FieldSpec patch = level;
       patch.shape = item.box.extent;
       for (size_t axis = 0; axis < 3; ++axis)
@@ -147,17 +205,14 @@ class LevelsWriter {
       const std::string file = fmt::format("{}/level_{}_{}.vti", path_.stem().string(), number, index);
       add_element(list, "DataSet",
                   {{"index", std::to_string(index++)}, {"amr_box", amr_box(patch)}, {"file", file}});
-      if (Result<> done = write_patch(file, patch, item.box, fields); !done) return done;
+      if (Result<> done = write_patch(file, patch, item.box, number); !done) return done;
     }
     return {};
   }
 
-  Result<> finish() const { return write_new_file(path_, {bytes_of(xml_text(document_))}); }
-
- private:
   // It needs nothing from the step, and so cannot fail.
   [[nodiscard]] VtkGrid even_grid(FieldSpec field) const {
-    field.axis_names = coarsest_.axis_names;
+    field.axis_names = frame_.coarsest.axis_names;
     return vtk_grid(step_, field).value();
   }
   [[nodiscard]] std::array<CellAxis, 3> axes_in(const FieldSpec& field) const {
@@ -175,8 +230,7 @@ class LevelsWriter {
     return xyz(spans, std::identity());
   }
 
-  Result<> write_patch(const std::string& name, const FieldSpec& patch, Box box,
-                       std::span<const LevelField> fields) {
+  Result<> write_patch(const std::string& name, const FieldSpec& patch, Box box, size_t level) {
     const VtkGrid grid = even_grid(patch);
     const auto axes = cell_axes(patch, grid);
     const std::string extent =
@@ -188,9 +242,11 @@ class LevelsWriter {
     root.append_attribute("Spacing") = xyz(axes, &CellAxis::spacing).c_str();
     file.add_notes(std::exchange(notes_, {}));
     const pugi::xml_node cells = add_element(add_element(root, "Piece", {{"Extent", extent}}), "CellData");
+    if (!frame_.nests)
+      add_marks(file, cells, grid, box, covered_cells(std::span(levels_.places).subspan(level), box));
     std::deque<FieldResult> parts;
     std::deque<VtkArray> arrays;
-    for (const LevelField& field : fields) {
+    for (const LevelField& field : levels_.fields[level]) {
       box.stack = step_.spec(*field.result).domain().stack;
       arrays.emplace_back(step_, parts.emplace_back(field.within(box)), field.is_masked)
           .add_to(file, cells, grid, box);
@@ -200,33 +256,26 @@ class LevelsWriter {
 
   std::filesystem::path path_;
   const Step& step_;
-  const FieldSpec& coarsest_;
+  const LevelFrame& frame_;
+  const Levels& levels_;
   std::array<CellAxis, 3> whole_;
   Attributes notes_;  // The first image gets them.
-  pugi::xml_document document_;
-  pugi::xml_node levels_;
-  size_t level_count_ = 0;
 };
 
 }  // namespace
 
+Result<bool> vtk_levels_nest(const Step& step, std::span<const VtkArray> fields, const FieldSpec& coarsest) {
+  return levels_of(step, fields, coarsest).map([](const Levels& levels) {
+    return levels_nest(levels.places);
+  });
+}
+
 Result<> write_vtk_levels(const std::filesystem::path& path, const Step& step,
-                          std::span<const VtkArray> fields, const Attributes& notes) {
-  std::map<uint32_t, std::vector<LevelField>> levels;
-  for (const VtkArray& array : fields) {
-    const auto results = step.load(step.outline().ids_of(array.field().name));
-    if (!results) return fail(results.error());
-    for (const FieldResult* result : *results) {
-      LevelField field{result, array.is_masked()};
-      for (const StoredBlock& block : result->blocks) field.blocks[corners_of(block.box)] = &block;
-      levels[step.outline().entry(result->field).level].push_back(std::move(field));
-    }
-  }
-  LevelsWriter writer(path, step, fields[0].field(), notes);
-  for (const auto& [number, on_level] : levels) {
-    if (Result<> done = writer.add_level(on_level); !done) return done;
-  }
-  return writer.finish();
+                          std::span<const VtkArray> fields, const Attributes& notes,
+                          const LevelFrame& frame) {
+  return levels_of(step, fields, frame.coarsest).and_then([&](const Levels& levels) {
+    return LevelsWriter(path, step, frame, levels, notes).write();
+  });
 }
 
 }  // namespace tp

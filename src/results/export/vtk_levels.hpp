@@ -1,4 +1,4 @@
-// One step's refined fields as a VTK overlapping AMR dataset: a .vthb file, and an image of cells for each
+// One step's refined fields as a VTK AMR dataset: a .vthb file, and an image of cells for each
 // box.
 #pragma once
 
@@ -6,9 +6,17 @@
 
 namespace tp {
 
-// The fields share their coarsest grid, which is no line and not stretched. The images go to a folder that
-// has the file's stem. kInvalid if two of the fields have different grids on one level.
+// What a step's levels take from their series.
+struct LevelFrame {
+  FieldSpec coarsest;  // It places the levels, also in a step that lacks it. It is no line and not stretched.
+  bool nests = true;   // In every step, since a series has one type. If not, the AMR is "non-overlapping".
+};
+
+// See levels_nest(). kInvalid if two of the fields have different grids on one level.
+Result<bool> vtk_levels_nest(const Step& step, std::span<const VtkArray> fields, const FieldSpec& coarsest);
+
+// The images go to a folder that has the file's stem.
 Result<> write_vtk_levels(const std::filesystem::path& path, const Step& step,
-                          std::span<const VtkArray> fields, const Attributes& notes);
+                          std::span<const VtkArray> fields, const Attributes& notes, const LevelFrame& frame);
 
 }  // namespace tp

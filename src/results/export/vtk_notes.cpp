@@ -7,11 +7,18 @@
 namespace tp {
 namespace {
 
-Result<Attribute> scalar_in(const Step& step, const FieldResult* result) {
-  const FieldSpec& field = step.spec(*result);
+Result<Attribute> scalar_in(const Step& step, const VtkArray& scalar) {
+  const FieldSpec& field = scalar.field();
   return with_scalar(field.dtype, [&]<class T>(T /*zero*/) {
     std::vector<T> numbers(components_of(field.dtype));
-    return step.read(*result, field.domain(), std::as_writable_bytes(std::span(numbers))).map([&] {
+    return step.read(scalar.result(), field.domain(), std::as_writable_bytes(std::span(numbers))).map([&] {
+      if (scalar.is_masked()) {
+        mask_complex_values(field, std::as_writable_bytes(std::span(numbers)));
+        Attribute masked{.reals = {numbers.begin(), numbers.end()}};
+        for (const double mark : marks_of_numbers(field))
+          std::ranges::replace(masked.reals, mark, std::numeric_limits<double>::quiet_NaN());
+        return masked;
+      }
       if constexpr (std::is_integral_v<T>) {
         if (!std::in_range<int64_t>(std::ranges::max(numbers)))
           return Attribute{.text = fmt::to_string(fmt::join(numbers, " "))};
@@ -23,58 +30,96 @@ Result<Attribute> scalar_in(const Step& step, const FieldResult* result) {
   });
 }
 
+// A field's units, attributes and error bound. That holds for all its levels.
+Result<> add_description(const Step& step, const VtkArray& array, Notes& notes) {
+  const FieldSpec& field = array.field();
+  return step.load(step.outline().ids_of(field.name)).map([&](const std::vector<const FieldResult*>& levels) {
+    ErrorBound error;
+    for (const FieldResult* level : levels) error.add(step.spec(*level), *level);
+    for (const FieldResult* level : levels) {
+      if (error.is_mixed()) error.add_as_absolute(step.spec(*level), *level);
+    }
+    Attributes attributes = field.attributes;
+    error.note_in(attributes);
+    if (!field.units.empty()) attributes["units"] = {.text = field.units};
+    for (const auto& [name, attribute] : attributes) notes.emplace_back(field.name + "." + name, attribute);
+    if (field.fill_value && !array.is_masked())
+      notes.emplace_back(field.name + ".declared_fill_value",
+                         Attribute{.integers = {static_cast<int64_t>(*field.fill_value)}});
+  });
+}
+
+Result<> add_axes(const Step& step, std::span<const VtkArray> fields, Notes& notes) {
+  if (fields.empty()) return {};
+  const FieldSpec& grid = fields[0].field();
+  for (size_t place = 0; place < 3; ++place) {
+    const std::string& title = grid.axis_names[vtk_order(grid)[place]];
+    if (!title.empty())
+      notes.emplace_back(fmt::format("AxisTitleFor{}", "ZYX"[place]), Attribute{.text = title});
+  }
+  std::set<std::string> holders;
+  for (const VtkArray& array : fields) {
+    const std::vector<FieldAxis> axes = axes_of(array.field());
+    for (const FieldAxis& axis : axes) {
+      if (axis.stretched) holders.insert(axis.name);
+    }
+    for (const FieldAxis& axis : std::span(axes).first(array.field().outer.size())) {
+      FieldSpec line;
+      set_axes(line, {&axis, 1});
+      const Result<std::vector<double>> places = step.coordinates(line, 2);
+      if (!places) return fail(places.error());
+      notes.emplace_back(array.field().name + "." + axis.name, Attribute{.reals = *places});
+    }
+  }
+  for (const std::string& name : holders) {
+    const Result<> added = step.field(name).and_then([&](const FieldResult* holder) {
+      return add_description(step, {step, *holder, true}, notes);
+    });
+    if (!added) return added;
+  }
+  return {};
+}
+
 }  // namespace
 
-Result<Attributes> single_values(const Dataset& dataset, size_t position, const Step& step) {
-  Attributes values;
+Result<Notes> single_values(const Dataset& dataset, size_t position, const Step& step) {
+  Notes values;
+  Notes descriptions;
   for (const Variable& variable : dataset.variables) {
     if (has_boxes(variable.kind) || !variable.present[position]) continue;
     const std::string& name = variable.field.name;
+    const Result<const FieldResult*> result = step.field(name);
+    if (!result) return fail(result.error());
+    const VtkArray single(step, **result, !variable.has_wide_level);
     Result<Attribute> value =
         variable.kind == ArrayKind::kText
             ? step.text(name).map([](const std::string& text) { return Attribute{.text = text}; })
-            : step.field(name).and_then(std::bind_front(scalar_in, std::cref(step)));
+            : scalar_in(step, single);
     if (!value) return fail(value.error());
-    values[name] = std::move(*value);
+    values.emplace_back(name, std::move(*value));
+    if (const Result<> added = add_description(step, single, descriptions); !added)
+      return fail(added.error());
   }
+  std::ranges::move(descriptions, std::back_inserter(values));
   return values;
 }
 
-Attributes notes_on(const Step& step, const Attributes& values, std::span<const VtkArray> fields) {
-  Attributes notes;
-  std::vector<std::pair<std::string, Attribute>> displaced;
-  const auto add = [&](const std::string& name, const Attribute& note) {
-    if (!notes.emplace(xml_name(name), note).second) displaced.emplace_back(xml_name(name), note);
-  };
-  const auto add_those_of = [&](uint32_t id) {
-    const FieldSpec& field = step.outline().spec(id);
-    if (!field.units.empty()) add(field.name + ".units", {field.units});
-    Attributes attributes = field.attributes;
-    ErrorBound error;
-    error.add(field, {.error = step.outline().entry(id).error});
-    error.note_in(attributes);
-    for (const auto& [name, attribute] : attributes) add(field.name + "." + name, attribute);
-  };
+Result<Attributes> notes_on(const Step& step, const Notes& values, std::span<const VtkArray> fields) {
   const StepLabel& label = step.manifest().label;
-  add("step", {.integers = {step.number()}});
-  if (label.cycle) add("cycle", {.integers = {*label.cycle}});
-  if (label.time) add("time", {.reals = {*label.time}});
-  for (const auto& [name, value] : values) add(name, value);
+  Notes all{{"step", {.integers = {step.number()}}}};
+  if (label.cycle) all.emplace_back("cycle", Attribute{.integers = {*label.cycle}});
+  if (label.time) all.emplace_back("time", Attribute{.reals = {*label.time}});
+  all.insert(all.end(), values.begin(), values.end());
   for (const VtkArray& array : fields) {
-    add_those_of(array.result().field);
-    const FieldSpec& field = array.field();
-    if (field.fill_value && !array.is_masked())
-      add(field.name + ".declared_fill_value", {.integers = {static_cast<int64_t>(*field.fill_value)}});
+    if (const Result<> added = add_description(step, array, all); !added) return fail(added.error());
   }
-  const FieldSpec& grid = fields[0].field();
-  for (size_t place = 0; place < 3; ++place) {
-    const size_t axis = vtk_order(grid)[place];
-    if (!grid.axis_names[axis].empty())
-      add(fmt::format("AxisTitleFor{}", "ZYX"[place]), {grid.axis_names[axis]});
-    if (!grid.stretched[axis]) continue;
-    add_those_of(step.id_of(axis_name(grid, axis)).value());
+  if (const Result<> added = add_axes(step, fields, all); !added) return fail(added.error());
+  std::ranges::copy(step.declaration().attributes, std::back_inserter(all));
+  Attributes notes;
+  Notes displaced;
+  for (const auto& [name, note] : all) {
+    if (!notes.emplace(xml_name(name), note).second) displaced.emplace_back(xml_name(name), note);
   }
-  for (const auto& [name, attribute] : step.declaration().attributes) add(name, attribute);
   for (auto& [name, note] : displaced) {
     while (!notes.emplace(name, note).second) name += '_';
   }

@@ -6,11 +6,13 @@
 
 namespace tp {
 
-// The scalars and texts that the dataset has in this step.
-Result<Attributes> single_values(const Dataset& dataset, size_t position, const Step& step);
+using Notes = std::vector<std::pair<std::string, Attribute>>;
 
-// Labels, those values, units and attributes. A field's are named FIELD.NAME. One whose name an earlier one
-// has takes underscores at its end until it differs.
-Attributes notes_on(const Step& step, const Attributes& values, std::span<const VtkArray> fields);
+// The scalars and texts that the dataset has in this step, and then their units and attributes.
+Result<Notes> single_values(const Dataset& dataset, size_t position, const Step& step);
+
+// Labels, those values, units and attributes, and the coordinates of a fourth or fifth axis. A field's are
+// named FIELD.NAME. One whose name an earlier one has takes underscores at its end until it differs.
+Result<Attributes> notes_on(const Step& step, const Notes& values, std::span<const VtkArray> fields);
 
 }  // namespace tp

@@ -65,6 +65,8 @@ Result<> read_positions(const Step& step, const std::array<std::string, 3>& colu
 std::array<std::string, 3> position_columns(const Step& step, const std::string& table) {
   const std::regex position("(.*pos(ition)?[_.]?)?([xyz])", std::regex::icase);
   std::array<std::string, 3> columns;
+  std::array<std::string, 3> capitals;
+  bool has_small_letter = false;
   for (uint32_t id = 0; id < step.declaration().fields.size(); ++id) {
     const FieldSpec& field = step.outline().spec(id);
     if (step.outline().entry(id).kind != ArrayKind::kRows || table_of_column(field.name) != table ||
@@ -72,15 +74,22 @@ std::array<std::string, 3> position_columns(const Step& step, const std::string&
       continue;
     const std::string column = field.name.substr(table.size() + 1);
     if (!std::regex_match(column, position)) continue;
-    std::string& best = columns.at(std::tolower(column.back()) - 'x');
-    if (best.empty() || field.name.size() < best.size()) best = field.name;
+    const bool is_small = std::islower(column.back()) != 0;
+    has_small_letter |= column.size() == 1 && is_small;
+    std::string& best =
+        (column.size() == 1 && !is_small ? capitals : columns).at(std::tolower(column.back()) - 'x');
+    if (best.empty() || field.name.size() <= best.size()) best = field.name;  // Small letters come last.
+  }
+  if (has_small_letter || std::ranges::count(columns, "") < 2) return columns;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    if (columns[axis].empty()) columns[axis] = capitals[axis];
   }
   return columns;
 }
 
 Result<> write_vtk_points(const std::filesystem::path& path, const Step& step,
                           std::span<const VtkArray> columns, const Attributes& notes) {
-  const FieldSpec& first = columns[0].field();
+  const FieldSpec first = columns.empty() ? FieldSpec{.shape = {1, 1, 0}} : columns[0].field();
   const uint64_t rows = first.domain().cells();
   const Result<VtkGrid> line = vtk_grid(step, {.dimensions = 1, .shape = first.shape});
   if (!line) return fail(line.error());

@@ -121,7 +121,7 @@ Result<> write_rows(const VtkGrid& grid, const Box& box, ByteSpan values, RowMak
 }  // namespace
 
 VtkArray::VtkArray(const Step& step, const FieldResult& result, bool may_mask)
-    : step_(&step), result_(&result), marks_(may_mask ? marks_of(field()) : std::vector<double>()) {}
+    : step_(&step), result_(&result), may_mask_(may_mask) {}
 
 Dtype VtkArray::dtype() const {
   const Dtype stored = field().dtype;
@@ -154,7 +154,8 @@ Result<> VtkArray::write(const VtkGrid& grid, const Box& window, OutputFile& fil
   if (window.cells() == 0) return {};
   const Extent piece = piece_of(window.extent, tuple, is_transposed(grid));
   const FreshBuffer stored(cells_in(piece) * size_of(spec.dtype));
-  RowMaker maker(spec, grid, dtype(), marks_);
+  const std::vector<double> marks = may_mask_ ? marks_of_numbers(spec) : std::vector<double>();
+  RowMaker maker(spec, grid, dtype(), marks);
   const auto write_tuples = [&](uint64_t first, ByteSpan tuples) {
     return file.write_at(offset + first * tuple, tuples);
   };
@@ -163,6 +164,7 @@ Result<> VtkArray::write(const VtkGrid& grid, const Box& window, OutputFile& fil
     const Box box = pieces.box(number);
     const std::span<std::byte> values = stored.bytes.first(box.cells() * size_of(spec.dtype));
     const Result<> done = step_->read(*result_, box, values).and_then([&] {
+      mask_complex_values(spec, values);
       Box within = box;
       std::ranges::transform(box.start, window.start, within.start.begin(), std::minus());
       return write_rows(grid, within, values, maker, write_tuples);

@@ -1,6 +1,7 @@
 // A field's values as VTK takes them: x fastest, then y, then z, and NaN where there is no data.
 #pragma once
 
+#include "results/export/arrays.hpp"
 #include "results/export/vtk_file.hpp"
 #include "results/export/vtk_grid.hpp"
 
@@ -13,8 +14,9 @@ class VtkArray {
 
   [[nodiscard]] const FieldResult& result() const { return *result_; }
   [[nodiscard]] const FieldSpec& field() const { return step_->spec(*result_); }
+  [[nodiscard]] bool may_mask() const { return may_mask_; }
   // Whether the fill value and `missing_value` are written as NaN, which is all that VTK knows of no data.
-  [[nodiscard]] bool is_masked() const { return !marks_.empty(); }
+  [[nodiscard]] bool is_masked() const { return may_mask_ && !marks_of(field()).empty(); }
   // Masked integers become the narrowest floats that hold them. ParaView's vectors have three components, so
   // a field of two gets a third that is zero, unless they are the parts of a complex value.
   [[nodiscard]] Dtype dtype() const;
@@ -29,7 +31,7 @@ class VtkArray {
 
   const Step* step_;
   const FieldResult* result_;
-  std::vector<double> marks_;
+  bool may_mask_;
 };
 
 }  // namespace tp

@@ -48,7 +48,7 @@ Json fill_value_of(const Variable& variable) {
 Json for_netcdf(Json attributes, const std::string& array_type = {}) {
   Json types;
   for (const auto& [name, value] : attributes.items()) {
-    const Json& first = value.is_array() ? value.front() : value;
+    const Json& first = value.is_array() && !value.empty() ? value.front() : value;
     if (name == "_FillValue") {
       types[name] = array_type;
     } else if (first.is_number()) {
@@ -82,7 +82,8 @@ class ZarrWriter {
 
  private:
   Result<> write_chunk(const std::string& array, const std::vector<uint64_t>& index, ByteSpan values) const {
-    const fs::path path = folder_ / file_name_for(array) / fmt::format("{}", fmt::join(index, "."));
+    const fs::path path =
+        folder_ / file_name_for(array) / (index.empty() ? "0" : fmt::to_string(fmt::join(index, ".")));
     if (chunks_ == ZarrChunks::kPlain) return write_new_file(path, {values});
     const FreshBuffer packed(ZSTD_compressBound(values.size()));
     const size_t size =

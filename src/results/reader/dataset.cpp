@@ -9,6 +9,8 @@
 #include "common/format/axes.hpp"
 #include "common/format/missing_value.hpp"
 #include "results/reader/dataset_axes.hpp"
+#include "results/reader/reference_date.hpp"
+#include "results/reader/tiles.hpp"
 
 namespace tp {
 namespace {
@@ -16,12 +18,25 @@ namespace {
 constexpr uint64_t kSmallTileBytes = uint64_t{4} << 20;
 constexpr uint64_t kLargeTileBytes = uint64_t{32} << 20;
 
-std::vector<std::string> named_coordinates(const Attributes& attributes) {
-  std::istringstream words(text_in(attributes, "coordinates"));
+std::vector<std::string> words_in(const Attributes& attributes, const char* name) {
+  std::istringstream words(text_in(attributes, name));
   return {std::istream_iterator<std::string>(words), {}};
 }
 
-// Those named, or else all, and the fields that hold their coordinates.
+void take_with_grid(const StepSurvey& survey, const std::string& name, std::set<std::string>& names) {
+  for (std::vector<std::string> due{name}; !due.empty();) {
+    const auto found = survey.fields.find(due.back());
+    due.pop_back();
+    if (found == survey.fields.end() || !names.insert(found->first).second) continue;
+    const FieldSpec& field = found->second.variable.field;
+    for (const FieldAxis& axis : axes_of(field)) {
+      if (axis.stretched) due.push_back(axis.name);
+    }
+    std::ranges::copy(grid_variables_in(field.attributes), std::back_inserter(due));
+  }
+}
+
+// Those named, or else all, and the fields that describe their grids.
 Result<std::set<std::string>> names_to_take(const StepSurvey& survey, const std::string& simulation,
                                             const std::vector<std::string>& wanted) {
   std::set<std::string> names;
@@ -33,51 +48,85 @@ Result<std::set<std::string>> names_to_take(const StepSurvey& survey, const std:
       continue;
     unknown.erase(name);
     unknown.erase(group);
-    names.insert(name);
-    for (const FieldAxis& axis : axes_of(variable.field)) {
-      if (axis.stretched) names.insert(axis.name);
-    }
-    for (const std::string& other : named_coordinates(variable.field.attributes)) names.insert(other);
+    take_with_grid(survey, name, names);
   }
   if (survey.attributes.contains(kWindowStepsAttribute)) names.insert(kTimeBounds);
   if (unknown.empty()) return names;
   return fail(Code::kNotFound, "simulation '{}' has no field '{}'", simulation, *unknown.begin());
 }
 
-// Each run sends its own.
-Result<> check_same_coordinates(const std::vector<DatasetStep>& steps, const SurveyedField& surveyed) {
-  const Variable& variable = surveyed.variable;
-  const std::string& name = variable.field.name;
-  std::optional<std::vector<double>> known;
-  const RunId* checked = nullptr;
+Point tile_from(Point tile, const Variable& variable) {
+  const Point shape = variable.shape();
+  const auto bytes = [&] { return Box::of({}, tile).cells() * size_of(variable.dtype); };
+  for (size_t axis = kMaxAxes; axis-- > 0;) {
+    while (bytes() < kSmallTileBytes && tile[axis] < shape[axis])
+      tile[axis] = std::min(2 * tile[axis], shape[axis]);
+  }
+  for (uint64_t& side : tile) {
+    while (bytes() > kLargeTileBytes && side > 1) side = (side + 1) / 2;
+  }
+  return tile;
+}
+
+// Reads a piece of each at a time.
+Result<bool> have_same_values(const Step& one, const Step& other, const std::string& name) {
+  const Result<const FieldResult*> a = one.field(name);
+  const Result<const FieldResult*> b = other.field(name);
+  if (!a || !b) return fail(a ? b.error() : a.error());
+  const FieldSpec& field = one.spec(**a);
+  if (field.domain() != other.spec(**b).domain()) return false;
+  const Tiles tiles(field.domain(), tile_from(kOnes, {.field = field, .dtype = field.dtype}));
+  for (uint64_t tile = 0; tile < tiles.size(); ++tile) {
+    const Box box = tiles.box(tile);
+    const FreshBuffer first(box.cells() * size_of(field.dtype));
+    const FreshBuffer second(first.bytes.size());
+    const Result<> read =
+        one.read(**a, box, first.bytes).and_then([&] { return other.read(**b, box, second.bytes); });
+    if (!read) return fail(read.error());
+    if (!std::ranges::equal(first.bytes, second.bytes)) return false;
+  }
+  return true;
+}
+
+// Each run sends a static field anew. Gives the first whose values are not those of the run before, or null.
+Result<const RunId*> first_run_to_change(const std::vector<DatasetStep>& steps, const Variable& variable) {
+  std::optional<Step> known;
   for (size_t position = 0; position < steps.size(); ++position) {
     const DatasetStep& entry = steps[position];
-    const bool same_run = checked != nullptr && *checked == entry.run.id();
-    if (!variable.present[position] || same_run) continue;
-    checked = &entry.run.id();
-    FieldSpec then = variable.field;
-    then.shape[2] = surveyed.grids[position]->front().size;
-    auto values = entry.run.listed_step(entry.number).and_then([&](const Step& step) {
-      return step.coordinates(then, 2);
-    });
-    if (!values) return fail(values.error());
-    if (known && *known != *values) return fail(change_of(*checked, std::nullopt, "coordinates", name));
-    known = std::move(*values);
+    if (!variable.present[position] || (known && known->declaration().id == entry.run.id())) continue;
+    const Result<Step> step = entry.run.listed_step(entry.number);
+    if (!step) return fail(step.error());
+    const Result<bool> is_same = known ? have_same_values(*known, *step, variable.field.name) : true;
+    if (!is_same) return fail(is_same.error());
+    if (!*is_same) return &entry.run.id();
+    known = *step;
   }
+  return nullptr;
+}
+
+// A static field of several runs keeps its steps, unless it is part of a grid and the same in all. CDO knows
+// no grid that has steps.
+Result<> find_only_step(const std::vector<DatasetStep>& steps, Variable& variable, bool describes_grid) {
+  const FieldSpec& field = variable.field;
+  if (!field.is_static || variable.first_step() == steps.size()) return {};
+  if (steps.front().run.id() != steps.back().run.id()) {
+    if (!holds_coordinates(field) && (!describes_grid || std::ranges::count(variable.present, false) > 0))
+      return {};
+    const Result<const RunId*> changer = first_run_to_change(steps, variable);
+    if (!changer) return fail(changer.error());
+    if (*changer != nullptr && holds_coordinates(field))
+      return fail(change_of(**changer, std::nullopt, "coordinates", field.name));
+    if (*changer != nullptr) return {};
+  }
+  variable.only_step = variable.first_step();
   return {};
 }
 
 // Decides on the variable's type, and on its axis of steps.
-Result<> lay_along_steps(Dataset& dataset, SurveyedField& surveyed, UniqueNames& names) {
-  const std::vector<DatasetStep>& steps = dataset.steps;
+void lay_along_steps(Dataset& dataset, SurveyedField& surveyed, UniqueNames& names) {
   Variable& variable = surveyed.variable;
   const FieldSpec& field = variable.field;
   const bool is_wide = surveyed.is_wide;
-  const size_t first = variable.first_step();
-  const bool one_run = first < steps.size() && steps.front().run.id() == steps.back().run.id();
-  const bool is_constant = one_run && field.is_static;
-  if (first < steps.size() && variable.kind == ArrayKind::kBoxes && (holds_coordinates(field) || is_constant))
-    variable.only_step = first;
   const bool has_no_mark = !variable.only_step && !field.fill_value && variable.kind != ArrayKind::kText;
   const bool lacks_steps = has_no_mark && std::ranges::count(surveyed.grids, nullptr) > 0;
   variable.dtype = (lacks_steps || (has_no_mark && variable.is_padded)) && is_integer(field.dtype) && !is_wide
@@ -105,20 +154,6 @@ Result<> lay_along_steps(Dataset& dataset, SurveyedField& surveyed, UniqueNames&
                     "NaN. `{}` tells where they end",
                     field.name, fmt::join(variable.tracks, "`, `")));
   }
-  return holds_coordinates(field) && !is_constant ? check_same_coordinates(steps, surveyed) : Result<>();
-}
-
-Point tile_from(Point tile, const Variable& variable) {
-  const Point shape = variable.shape();
-  const auto bytes = [&] { return Box::of({}, tile).cells() * size_of(variable.dtype); };
-  for (size_t axis = kMaxAxes; axis-- > 0;) {
-    while (bytes() < kSmallTileBytes && tile[axis] < shape[axis])
-      tile[axis] = std::min(2 * tile[axis], shape[axis]);
-  }
-  for (uint64_t& side : tile) {
-    while (bytes() > kLargeTileBytes && side > 1) side = (side + 1) / 2;
-  }
-  return tile;
 }
 
 // Each follows the largest block of the first step that has the field.
@@ -163,23 +198,34 @@ void name_labels(Dataset& dataset, UniqueNames& names) {
   }
 }
 
-// A step whose run has not said what its time counts is taken to mean the same as the others.
+// A step that comes before its run says what its time counts is taken to mean the same as the later ones.
 void set_time_scale(Dataset& dataset) {
-  const auto meaning = [](const TimeScale& scale) {
-    return std::pair(cf_units(scale.as_field()), scale.calendar);
-  };
-  for (const DatasetStep& step : dataset.steps) {
-    TimeScale& known = dataset.time_scale;
-    if (!step.label.time || step.time_scale == TimeScale{} || step.time_scale == known) continue;
-    if (known != TimeScale{} && meaning(known) != meaning(step.time_scale)) {
-      dataset.remarks.push_back(
-          fmt::format("`{}` has no units, since step {} of {} changes `time_units` or `calendar`",
-                      dataset.time_name, step.number, to_string(step.run.id())));
-      known = {};
-      return;
+  const DatasetStep* later = nullptr;
+  const DatasetStep* changer = nullptr;
+  for (size_t position = dataset.steps.size(); position-- > 0;) {
+    const DatasetStep& step = dataset.steps[position];
+    if (!step.label.time) continue;
+    const TimeScale& own = step.time_scale;
+    if (later == nullptr) {
+      dataset.time_scale = own;
+    } else if (own == TimeScale{} && step.run.id() == later->run.id()) {
+      continue;
+    } else if (calendar_named(own.calendar) != calendar_named(later->time_scale.calendar)) {
+      dataset.time_scale.calendar.clear();
+      changer = later;
+    } else if (own != later->time_scale &&
+               cf_units(own.as_field()) != cf_units(later->time_scale.as_field())) {
+      changer = later;
     }
-    known = step.time_scale;
+    later = &step;
   }
+  dataset.time_scale.has_gaps =
+      std::ranges::any_of(dataset.steps, [](const DatasetStep& step) { return !step.label.time; });
+  if (changer == nullptr) return;
+  dataset.time_scale.units.clear();
+  dataset.remarks.push_back(
+      fmt::format("`{}` has no units of its own, since step {} of {} changes `time_units` or `calendar`",
+                  dataset.time_name, changer->number, to_string(changer->run.id())));
 }
 
 void remark_on_levels(Dataset& dataset) {
@@ -204,7 +250,7 @@ std::vector<size_t> Dataset::positions_of(const Variable& variable) const {
 }
 
 std::vector<std::string> Dataset::coordinates_in(const Attributes& declared) const {
-  std::vector<std::string> names = named_coordinates(declared);
+  std::vector<std::string> names = words_in(declared, "coordinates");
   std::erase_if(names, [this](const std::string& word) {
     return word != step_name && word != time_name && word != cycle_name &&
            std::ranges::none_of(variables, [&](const Variable& each) { return each.field.name == word; }) &&
@@ -230,6 +276,13 @@ Result<> check_decoded_alike(const Dataset& dataset) {
   return {};
 }
 
+std::vector<std::string> grid_variables_in(const Attributes& attributes) {
+  std::vector<std::string> names;
+  for (const char* name : {"coordinates", "bounds", "cell_measures", "formula_terms", "grid_mapping"})
+    std::ranges::move(words_in(attributes, name), std::back_inserter(names));
+  return names;
+}
+
 void set_coordinates(Attributes& attributes, const std::vector<std::string>& names) {
   std::vector<std::string> distinct;
   std::ranges::copy_if(names, std::back_inserter(distinct),
@@ -243,6 +296,7 @@ Attributes cf_attributes(const Dataset& dataset, const Variable& variable) {
   Attributes attributes = field.attributes;
   set_coordinates(attributes, dataset.coordinates_in(attributes));
   variable.error.note_in(attributes);
+  variable.valid.note_in(attributes, variable.error);
   const std::optional<double> missing = missing_value_of(field);
   if (missing && scalar_of(field.dtype) == Dtype::kFloat32)
     attributes["missing_value"] = {.reals = {*missing}};
@@ -281,8 +335,15 @@ Result<Dataset> make_dataset(const std::vector<TimelinePart>& parts, const std::
   set_time_scale(dataset);
   dataset.time_scale.has_bounds = has_bounds;
   lay_out_axes(taken, dataset, names);
+  std::set<std::string> of_grids;
+  for (const SurveyedField& surveyed : taken)
+    std::ranges::move(grid_variables_in(surveyed.variable.field.attributes),
+                      std::inserter(of_grids, of_grids.end()));
   for (SurveyedField& surveyed : taken) {
-    if (const Result<> laid = lay_along_steps(dataset, surveyed, names); !laid) return fail(laid.error());
+    const bool describes_grid = of_grids.contains(surveyed.variable.field.name);
+    if (const Result<> found = find_only_step(dataset.steps, surveyed.variable, describes_grid); !found)
+      return fail(found.error());
+    lay_along_steps(dataset, surveyed, names);
     // Coordinates are known only once a step is published.
     if (!holds_coordinates(surveyed.variable.field) || surveyed.variable.only_step)
       dataset.variables.push_back(std::move(surveyed.variable));

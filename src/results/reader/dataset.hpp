@@ -6,6 +6,7 @@
 #include "results/reader/error_bound.hpp"
 #include "results/reader/reader.hpp"
 #include "results/reader/units.hpp"
+#include "results/reader/valid_range.hpp"
 
 namespace tp {
 
@@ -48,6 +49,8 @@ struct Variable {
   // Set if the array has no axis of steps, since it is the same in all: the position of a step that has it.
   std::optional<size_t> only_step;
   ErrorBound error;                      // Over the dataset's steps.
+  ValidRange valid;                      // Likewise.
+  bool has_wide_level = false;           // On some level it has an integer that float64 may not hold.
   std::optional<Error> decoding_change;  // See check_decoded_alike().
 
   // Those of a point's entries that belong to `axes`.
@@ -79,7 +82,7 @@ struct Dataset {
   std::string step_name;
   std::string time_name;   // Empty if no step has a time.
   std::string cycle_name;  // Empty if no step has a cycle.
-  TimeScale time_scale;    // Empty unless all steps with a time agree on it.
+  TimeScale time_scale;    // What all steps with a time agree on.
   // A sentence for each way in which xarray's and Zarr's arrays differ from what their user expects.
   std::vector<std::string> remarks;
   std::vector<std::string> left_out;  // A sentence for each field that is.
@@ -103,6 +106,10 @@ Result<> check_decoded_alike(const Dataset& dataset);
 
 // The field's attributes and error bound for xarray and Zarr, but for its units and fill value.
 Attributes cf_attributes(const Dataset& dataset, const Variable& variable);
+
+// The words of those of CF's attributes that name the variables of a grid, such as `coordinates` and
+// `bounds`.
+std::vector<std::string> grid_variables_in(const Attributes& attributes);
 
 // Sets CF's attribute `coordinates`, or removes it if there are no names.
 void set_coordinates(Attributes& attributes, const std::vector<std::string>& names);

@@ -80,7 +80,9 @@ std::vector<std::string> add_tracks(const SharedAxis& shared, Axis& axis, Datase
                                     UniqueNames& names) {
   std::vector<std::string> added;
   const auto add = [&]<class T>(const char* suffix, T AxisSpan::*member, double absent) {
-    Track track{names.take(axis.name + suffix), std::is_integral_v<T>};
+    std::string name = axis.name + suffix;
+    std::ranges::replace(name, ' ', '_');  // CF lists coordinates with spaces between them.
+    Track track{names.take(name), std::is_integral_v<T>};
     for (const AxisSpan* span : shared.course)
       track.values.push_back(span == nullptr ? absent : static_cast<double>(span->*member));
     added.push_back(track.name);

@@ -1,5 +1,7 @@
 #include "results/reader/error_bound.hpp"
 
+#include <numbers>
+
 #include "common/format/narrowing.hpp"
 
 namespace tp {
@@ -9,12 +11,22 @@ void ErrorBound::add(const FieldSpec& field, const FieldResult& result) {
   double& kept = field.bound == BoundKind::kPointwise || is_only_rounded ? pointwise : absolute;
   kept = std::max(kept, value_error(field, result.error));
   if (field.bound == BoundKind::kRangeRelative) range_relative = std::max(range_relative, field.error);
+  is_all_range_relative &= field.bound == BoundKind::kRangeRelative || value_error(field, result.error) == 0;
+}
+
+void ErrorBound::add_as_absolute(const FieldSpec& field, const FieldResult& result) {
+  if (result.stats.count == 0) return;
+  ErrorBound own;
+  own.add(field, result);
+  const double share = own.pointwise * (is_complex(field.dtype) ? std::numbers::sqrt2 : 1);
+  absolute = std::max({absolute, own.absolute, share * result.stats.max, share * -result.stats.min});
 }
 
 void ErrorBound::note_in(Attributes& attributes) const {
   for (const auto& [name, error] :
-       {std::pair("tidepool_abs_error", absolute), std::pair("tidepool_rel_error", range_relative),
-        std::pair("tidepool_pointwise_error", pointwise)}) {
+       {std::pair("tidepool_abs_error", absolute),
+        std::pair("tidepool_rel_error", is_all_range_relative ? range_relative : 0),
+        std::pair("tidepool_pointwise_error", is_mixed() ? 0 : pointwise)}) {
     // A solver may have copied them from an export that it started from.
     if (auto declared = attributes.extract(name)) {
       do declared.key() += '_';

@@ -1,6 +1,7 @@
 #include "results/reader/survey.hpp"
 
 #include <bit>
+#include <mutex>
 
 #include "common/base/parallel.hpp"
 #include "common/format/axes.hpp"
@@ -69,22 +70,47 @@ uint64_t most_cells_of_a_level(const Step& step, const std::string& field) {
 
 struct OpenedStep {
   std::optional<Step> step;
-  std::set<uint32_t> wide;  // The fields with an integer that float64 may not hold.
+  std::set<uint32_t> wide;  // The ids of the levels with an integer that float64 may not hold.
 };
 
 Result<OpenedStep> open_step(const DatasetStep& entry) {
   const Result<Step> step = entry.run.listed_step(entry.number).and_then(&Step::with_attributes);
   if (!step) return fail(step.error());
   OpenedStep opened{*step};
-  for (uint32_t id = 0; id < step->declaration().fields.size(); ++id) {
-    const Dtype scalar = scalar_of(step->outline().spec(id).dtype);
-    if (step->outline().entry(id).manifest == nullptr || !is_integer(scalar) || size_of(scalar) < 8) continue;
-    const auto loaded = step->load({&id, 1});
-    if (!loaded) return fail(loaded.error());
-    const Stats& stats = loaded->front()->stats;
-    if (stats.count > 0 && (is_past_float64(stats.min) || is_past_float64(stats.max))) opened.wide.insert(id);
+  for (const FieldSpec& field : step->declaration().fields) {
+    if (!is_integer(field.dtype) || size_of(scalar_of(field.dtype)) < 8) continue;
+    const auto levels = step->load(step->outline().ids_of(field.name));
+    if (!levels) return fail(levels.error());
+    for (const FieldResult* level : *levels) {
+      const Stats& stats = level->stats;
+      if (stats.count > 0 && (is_past_float64(stats.min) || is_past_float64(stats.max)))
+        opened.wide.insert(level->field);
+    }
   }
   return opened;
+}
+
+// This takes each step's statistics, which the manifests of whole steps lack, so it is done only where
+// needed.
+Result<> settle_mixed_bounds(StepSurvey& survey) {
+  std::vector<Variable*> mixed;
+  for (auto& [name, field] : survey.fields) {
+    if (field.variable.error.is_mixed()) mixed.push_back(&field.variable);
+  }
+  if (mixed.empty()) return {};
+  std::mutex mutex;
+  return for_each_in_parallel(survey.steps.size(), kStepsAtOnce, [&](size_t position) -> Result<> {
+    const Result<Step> step = survey.steps[position].run.listed_step(survey.steps[position].number);
+    if (!step) return fail(step.error());
+    for (Variable* variable : mixed) {
+      if (!variable->present[position]) continue;
+      const Result<const FieldResult*> result = step->field(variable->field.name);
+      if (!result) return fail(result.error());
+      const std::lock_guard lock(mutex);
+      variable->error.add_as_absolute(step->spec(**result), **result);
+    }
+    return {};
+  });
 }
 
 class Surveyor {
@@ -134,7 +160,7 @@ class Surveyor {
       known = {.variable = {.field = field, .kind = kind}, .level = kMaxLevels};
       known.grids.resize(survey_.steps.size());
     }
-    if (variable.field == field) return known;
+    if (variable.field == field && variable.kind == kind) return known;
     if (step) {
       share_role(variable.field, field);
       share_role(field, variable.field);
@@ -168,7 +194,10 @@ class Surveyor {
       known.variable.error.add(field, {.error = entry.error});
       known.variable.level_cells =
           std::max(known.variable.level_cells, most_cells_of_a_level(step, field.name));
+      known.variable.valid.add(field);
       known.is_wide |= opened.wide.contains(id);
+      for (const uint32_t level : step.outline().ids_of(field.name))
+        known.variable.has_wide_level |= opened.wide.contains(level);
     }
   }
 
@@ -192,7 +221,8 @@ Result<StepSurvey> survey_steps(const std::vector<TimelinePart>& parts) {
   for (const TimelinePart& part : parts) {
     if (const Result<> added = surveyor.add(part); !added) return fail(added.error());
   }
-  return surveyor.finish();
+  StepSurvey survey = surveyor.finish();
+  return settle_mixed_bounds(survey).map([&] { return std::move(survey); });
 }
 
 }  // namespace tp

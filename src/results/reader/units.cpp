@@ -1,7 +1,8 @@
 #include "results/reader/units.hpp"
 
-#include <chrono>
 #include <regex>
+
+#include "results/reader/reference_date.hpp"
 
 namespace tp {
 namespace {
@@ -10,12 +11,13 @@ bool matches(const std::string& text, const char* pattern) {
   return std::regex_match(text, std::regex(pattern, std::regex::icase));
 }
 
-std::string calendar_of(const FieldSpec& field) { return text_in(field.attributes, "calendar"); }
-
-// The spelling that xarray reads without cftime, or empty if this is no unit of time.
-std::string time_unit(const std::string& word, const std::string& calendar) {
-  constexpr std::array<std::pair<const char*, const char*>, 7> kUnits{
-      {{"days", "days?|d"},
+// The spelling that readers know best, or empty if this is no unit of time.
+std::string time_unit(const std::string& word) {
+  constexpr std::array<std::pair<const char*, const char*>, 10> kUnits{
+      {{"years", "years?|yrs?"},
+       {"common_years", "common_years?"},
+       {"months", "months?"},
+       {"days", "days?|d"},
        {"hours", "hours?|hrs?|h"},
        {"minutes", "minutes?|mins?"},
        {"seconds", "seconds?|secs?|s"},
@@ -29,39 +31,40 @@ std::string time_unit(const std::string& word, const std::string& calendar) {
   for (const auto& [unit, spellings] : kUnits) {
     if (matches(word, spellings)) return unit;
   }
-  if (matches(word, "months?") && matches(calendar, "360_day")) return "months";
-  return matches(word, "common_years?") && matches(calendar, "365_day|noleap") ? "common_years" : "";
+  return "";
 }
 
-bool is_date(const std::string& text, const std::string& calendar) {
-  const std::regex full(
-      R"((-?\d{1,4})[-/](\d\d?)[-/](\d\d?))"
-      R"((( +|T)([01]?\d|2[0-3])(:[0-5]?\d(:[0-5]?\d(\.\d*)?)?)?)? *(Z|UTC|GMT|[+-][01]?\d(:?[0-5]\d)?)?)");
-  std::smatch parts;
-  if (!std::regex_match(text, parts, full)) {
-    return matches(text, R"((1[7-9]|2[01])\d\d(-(0?[1-9]|1[0-2])|(0[1-9]|1[0-2])[0-3]\d(T\d{6}Z?)?)?)");
-  }
-  const std::chrono::month month(std::stoi(parts[2]));
-  const std::chrono::day day(std::stoi(parts[3]));
-  if (matches(calendar, "360_day")) return month.ok() && day.ok() && day <= std::chrono::day(30);
-  if (matches(calendar, "366_day|all_leap|julian")) return (month / day).ok();
-  return (std::chrono::year(std::stoi(parts[1])) / month / day).ok();
+// It fails to open a whole file if one variable has units with "since" that it cannot decode.
+bool xarray_decodes(const std::string& unit, int year, const std::string& calendar, bool has_gaps) {
+  if (unit == "years") return false;
+  if (unit == "months" && calendar != "360_day") return false;
+  if (unit == "common_years" && calendar != "noleap") return false;
+  const bool fits_numpy = matches(calendar, "standard|proleptic_gregorian") && year > 1677 && year < 2262;
+  if (has_gaps || unit == "nanoseconds") return fits_numpy;
+  return matches(calendar, "proleptic_gregorian|noleap|all_leap|360_day") ||
+         (year != 0 && matches(calendar, "standard|julian"));
 }
 
 // Empty if the units name no date.
 std::string dated_units(const FieldSpec& field) {
-  if (field.units.find("since") == std::string::npos) return "";
+  constexpr size_t kLongest = 256;  // std::regex takes stack for each character.
+  if (field.units.size() > kLongest || field.units.find("since") == std::string::npos) return "";
   const std::regex since(R"( *(\w+) +since +(.*[^ ]) *)");
   std::smatch parts;
-  if (!std::regex_match(field.units, parts, since) || !is_date(parts[2], calendar_of(field))) return "";
-  const std::string unit = time_unit(parts[1], calendar_of(field));
-  return unit.empty() ? "" : unit + " since " + parts[2].str();
+  if (!std::regex_match(field.units, parts, since)) return "";
+  const std::string calendar = calendar_named(text_in(field.attributes, "calendar"));
+  const std::optional<ReferenceDate> date = parse_reference_date(parts[2], calendar);
+  const std::string unit = time_unit(parts[1]);
+  if (!date || unit.empty()) return "";
+  return unit + (xarray_decodes(unit, date->year, calendar, field.holes) ? " since " : " Since ") +
+         to_string(*date);
 }
 
 }  // namespace
 
 bool is_undated(const FieldSpec& field) {
-  return field.units.find("since") != std::string::npos && dated_units(field).empty();
+  return field.units.find("since") != std::string::npos &&
+         dated_units(field).find("since") == std::string::npos;
 }
 
 std::string cf_units(const FieldSpec& field) {
@@ -73,7 +76,7 @@ std::string cf_units(const FieldSpec& field) {
 }
 
 FieldSpec TimeScale::as_field() const {
-  FieldSpec field{.units = units};
+  FieldSpec field{.holes = has_gaps, .units = units};
   if (!calendar.empty()) field.attributes["calendar"] = {.text = calendar};
   if (has_bounds) field.attributes["bounds"] = {.text = kTimeBounds};
   return field;

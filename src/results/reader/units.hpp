@@ -10,7 +10,8 @@ namespace tp {
 bool is_undated(const FieldSpec& field);
 
 // The field's units, in words from which such a reader makes dates if they name one, and otherwise leaves the
-// values alone. To UDUNITS they mean the same: "after" is "since", and "second" is "seconds".
+// values alone. To UDUNITS they mean the same: "after" is "since", and "second" is "seconds". A date that
+// xarray cannot decode, such as one in months, gets "Since": only xarray minds the case.
 std::string cf_units(const FieldSpec& field);
 
 // What the steps' times count, from the run's attributes `time_units` and `calendar`.
@@ -18,6 +19,7 @@ struct TimeScale {
   std::string units;
   std::string calendar;
   bool has_bounds = false;  // The steps are windows, and the dataset has their kTimeBounds.
+  bool has_gaps = false;    // Some of the dataset's steps have no time.
   bool operator==(const TimeScale&) const = default;
 
   // A field with those units and that calendar, for the calls above.

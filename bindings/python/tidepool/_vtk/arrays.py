@@ -1,5 +1,6 @@
 """Values as VTK arrays."""
 
+import functools
 from collections.abc import Iterable
 from typing import Any
 
@@ -14,6 +15,13 @@ from ..reading import FieldArray, Step
 _LEAST_SHARED_BYTES = 1 << 20
 
 
+@functools.lru_cache(32)
+def _has_wide_level(field: FieldArray) -> bool:
+    """Whether on some level it has an integer that float64 may not hold."""
+    analyses = (field.level(number).analysis for number in field.levels)
+    return any(max(-analysis["min"], analysis["max"]) >= 2**53 for analysis in analyses)
+
+
 def masked(field: FieldArray, values: NDArray[Any]) -> NDArray[Any]:
     """With NaN where there is no data, unless that would round integers. It may change `values`."""
     marks = [mark for mark in (field._info.fill_value, field.attributes.get("missing_value"))
@@ -21,12 +29,14 @@ def masked(field: FieldArray, values: NDArray[Any]) -> NDArray[Any]:
     if not marks:
         return values
     if values.dtype.kind in "iub":
-        if max(-field.analysis["min"], field.analysis["max"]) >= 2**53:
+        if values.itemsize == 8 and _has_wide_level(field):
             return values
         values = values.astype(np.promote_types(values.dtype, np.float32))
-    parts = values.view(values.real.dtype)
     for mark in marks:
-        parts[parts == parts.dtype.type(mark)] = np.nan
+        if values.dtype.kind == "c":
+            values[values == values.dtype.type(complex(mark, mark))] = complex(np.nan, np.nan)
+        else:
+            values[values == values.dtype.type(mark)] = np.nan
     return values
 
 
@@ -59,10 +69,14 @@ def vtk_array(name: str, values: NDArray[Any]) -> Any:
 def add_notes(output: Any, step: Step, fields: Iterable[FieldArray]) -> None:
     """The labels, scalars, texts, units and attributes, as field data."""
     notes: list[tuple[str, Any]] = [("step", step.number), ("cycle", step.cycle), ("time", step.time)]
-    notes += [(name, field[...]) for name, field in step.items() if field.kind in ("scalar", "text")]
-    for field in fields:
+    singles = [field for field in step.values() if field.kind in ("scalar", "text")]
+    notes += [(field.name, field[...] if field.kind == "text" else masked(field, np.ravel(field[...])))
+              for field in singles]
+    for field in [*singles, *fields]:
         own = {"units": field.units or None, **field.attributes}
         notes += [(f"{field.name}.{name}", value) for name, value in own.items()]
+        if len(field.axes) > 3:
+            notes += [(f"{field.name}.{axis}", field.coordinates()[axis]) for axis in field.axes[:-3]]
     data = output.GetFieldData()
     for name, value in [*notes, *step.attributes.items()]:
         while data.HasArray(name):

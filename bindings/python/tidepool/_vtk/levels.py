@@ -1,54 +1,41 @@
-"""Fields with refined levels, as VTK's overlapping AMR. Vectors are in its order: x, y and z."""
+"""Fields with refined levels, as VTK's AMR. Vectors are in its order: x, y and z."""
 
+import dataclasses
 from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from vtkmodules.vtkCommonDataModel import vtkAMRBox, vtkAMRUtilities, vtkStructuredData, vtkUniformGrid
+from vtkmodules.vtkCommonDataModel import vtkAMRBox, vtkDataSetAttributes, vtkStructuredData, vtkUniformGrid
 
 from ..reading import FieldArray
+from .arrays import vtk_array
 from .grids import add_values, directions_of, rising
-
-Box = NDArray[np.int64]  # Its first cell, and the one past its last.
+from .nesting import Box, Declared, Place, covered_cells, places_of
 
 
 class _Level:
     """The fields of one level, and where its cells lie."""
 
-    def __init__(self, coarsest: FieldArray, fields: Sequence[FieldArray]):
+    def __init__(self, coarsest: Declared, fields: Sequence[FieldArray]):
         self.fields = fields
-        self._directions = directions_of(coarsest)
-        self.is_used = np.array([axis is not None for axis in self._directions])
-        places = [[self._place(coarsest, field, axis) for axis in self._directions] for field in fields]
-        if any(place != places[0] for place in places):
+        places = [places_of(field._step.declared(field.name), coarsest) for field in fields]
+        grids = {tuple((place.face, place.spacing, place.length) for place in own) for own in places}
+        if len(grids) > 1:
             raise ValueError(f"the fields have different grids on level {fields[0].level_number}: "
                              "select only some of them")
-        self._face, self._step, self.shape = np.array(places[0]).T
+        self.places = [Place() if axis is None else places[0][axis - len(fields[0].axes)]
+                       for axis in directions_of(fields[0])]
+        self._face, self._step, self.shape, _ = np.array(list(map(dataclasses.astuple, self.places))).T
+        self.is_used = self.shape > 0
         self.spacing = abs(self._step)
-
-    @staticmethod
-    def _place(coarsest: FieldArray, field: FieldArray, axis: int | None) -> tuple[float, float, int]:
-        """The first cell's outer face, the spacing and the length.
-
-        With the coarsest level's spacing, it covers the same region. With its origin, it has the same face.
-        """
-        if axis is None:
-            return 0, 1, 0
-        axis -= len(coarsest.axes)
-        length, coarse_length = field._info.shape[axis], coarsest._info.shape[axis]
-        origin, spacing, shared = field.origin[axis], field.spacing[axis], int(field._info.nodal[axis])
-        if spacing == coarsest.spacing[axis] and min(length, coarse_length) > shared:
-            spacing *= (coarse_length - shared) / (length - shared)
-        if origin == coarsest.origin[axis] and not shared:
-            origin += (spacing - coarsest.spacing[axis]) / 2
-        return origin - spacing / 2, spacing, length
+        self.patches = np.array(self._patches()).reshape(-1, 2, 3)
 
     def corner(self, box: Box) -> NDArray[Any]:
         corner: NDArray[Any] = (self._face + self._step * box).min(axis=0)
         return corner
 
-    def patches(self) -> list[Box]:
+    def _patches(self) -> list[Box]:
         """The first field's boxes, and what each further one covers beyond those."""
         boxes: dict[tuple[tuple[int, int], ...], bool] = {}
         for field in self.fields:
@@ -66,7 +53,7 @@ class _Level:
             patches += pieces
         return patches
 
-    def image(self, box: Box) -> Any:
+    def image(self, box: Box, finer: Sequence["_Level"], mark: int) -> Any:
         image = vtkUniformGrid()
         image.SetOrigin(self.corner(box))
         image.SetSpacing(self.spacing)
@@ -74,6 +61,11 @@ class _Level:
         cells = [rising(start, stop, step < 0) for start, stop, step in zip(*box.tolist(), self._step)]
         for field in self.fields:
             add_values(image.GetCellData(), field, cells)
+        marks = np.zeros(box[1] - box[0], np.uint8)
+        for level in finer:
+            marks[covered_cells(box, self.places, level.patches, level.places)] = mark
+        marks = np.flip(marks, np.flatnonzero(self._step < 0).tolist()).T.ravel()
+        image.GetCellData().AddArray(vtk_array(vtkDataSetAttributes.GhostArrayName(), marks))
         return image
 
 
@@ -93,23 +85,32 @@ def _outside(box: Box, other: Box) -> Iterator[Box]:
             yield piece
 
 
-def fill_levels(output: Any, fields: Sequence[FieldArray], piece: int, pieces: int) -> None:
-    """Describes every patch, and reads this piece's share of them."""
-    coarsest = min(fields, key=lambda field: field.level_number)
-    levels = [_Level(coarsest, [field.level(number) for field in fields if number in field.levels])
-              for number in sorted({number for field in fields for number in field.levels})]
-    patches = [level.patches() for level in levels]
+def _describe(output: Any, levels: Sequence[_Level]) -> None:
     corner = levels[0].corner(np.array([[0, 0, 0], levels[0].shape]))
-    output.Initialize(len(levels), [len(boxes) for boxes in patches])
     output.SetOrigin(corner)
     output.SetGridDescription(vtkStructuredData.GetDataDescription((1 + levels[0].is_used).tolist()))
-    for depth, (level, boxes) in enumerate(zip(levels, patches)):
+    for depth, level in enumerate(levels):
         output.SetSpacing(depth, level.spacing)
-        for index, box in enumerate(boxes):
+        for index, box in enumerate(level.patches):
             first = np.rint((level.corner(box) - corner) / level.spacing).astype(int)
             last = first + (box[1] - box[0]) * level.is_used - 1
             output.SetAMRBox(depth, index, vtkAMRBox(*first.tolist(), *last.tolist()))
-    for depth, (level, boxes) in enumerate(zip(levels, patches)):
-        for index in range(piece, len(boxes), pieces):
-            output.SetDataSet(depth, index, level.image(boxes[index]))
-    vtkAMRUtilities.BlankCells(output)
+
+
+def fill_levels(output: Any, fields: Sequence[FieldArray], coarsest: Declared, piece: int,
+                pieces: int) -> None:
+    """Describes every patch, and reads this piece's share of them.
+
+    It marks the covered cells itself, since VTK's BlankCells crashes on levels that do not nest.
+    """
+    levels = [_Level(coarsest, [field.level(number) for field in fields if number in field.levels])
+              for number in sorted({number for field in fields for number in field.levels})]
+    output.Initialize(len(levels), [len(level.patches) for level in levels])
+    mark = vtkDataSetAttributes.REFINEDCELL
+    if output.IsA("vtkOverlappingAMR"):
+        _describe(output, levels)
+    else:
+        mark |= vtkDataSetAttributes.HIDDENCELL  # Or else ParaView slices them.
+    for depth, level in enumerate(levels):
+        for index in range(piece, len(level.patches), pieces):
+            output.SetDataSet(depth, index, level.image(level.patches[index], levels[depth + 1:], mark))

@@ -15,14 +15,22 @@ from .arrays import add_tuples, masked, vtk_array
 _POSITION = re.compile(r"(.*pos(ition)?[_.]?)?[xyz]", re.IGNORECASE)
 
 
+def _positions(table: Sequence[FieldArray]) -> dict[int, FieldArray]:
+    """The shortest name wins. Beside "x" or two other places, "Z" is taken for a charge or the like."""
+    columns = {column.name.rpartition("/")[2]: column for column in table
+               if column.ndim == 1 and column.dtype.kind != "c"}
+    names = sorted(filter(_POSITION.fullmatch, columns), key=lambda name: (-len(name), name))
+    places = {"xyz".index(name[-1].lower()): columns[name] for name in names if name not in set("XYZ")}
+    if len(places) > 1 or columns.keys() & set("xyz"):
+        return places
+    return {axis: columns[name] for axis, name in enumerate("XYZ") if name in columns} | places
+
+
 def fill_points(output: Any, table: Sequence[FieldArray], shown: Sequence[FieldArray], piece: int,
                 pieces: int) -> None:
     """Reads this piece's share of the rows. The places come from any of the table's columns."""
     first, end = (len(table[0]) * share // pieces for share in (piece, piece + 1))
-    positions = {"xyz".index(column.name[-1].lower()): column  # The shortest name wins.
-                 for column in reversed(sorted(table, key=lambda column: len(column.name)))
-                 if column.ndim == 1 and column.dtype.kind != "c"
-                 and _POSITION.fullmatch(column.name.rpartition("/")[2])}
+    positions = _positions(table)
     values = {column: masked(column, column[first:end]) for column in {*shown, *positions.values()}}
     places = np.zeros((end - first, 3))
     if not positions:

@@ -24,7 +24,7 @@ from vtkmodules.vtkCommonExecutionModel import vtkStreamingDemandDrivenPipeline 
 
 import tidepool
 from tidepool._vtk.arrays import add_notes
-from tidepool._vtk.catalog import Catalog, Dataset, Form, grid_key
+from tidepool._vtk.catalog import Catalog, Dataset, Form
 from tidepool._vtk.grids import Grid
 from tidepool._vtk.levels import fill_levels
 from tidepool._vtk.points import fill_points
@@ -33,7 +33,7 @@ paraview_plugin_version = tidepool.__version__
 
 # VTK fixes an image's extent before it knows the time, so a grid that changes goes inside a multiblock.
 _TYPES = {Form.POINTS: "vtkPolyData", Form.CHANGING_GRID: "vtkMultiBlockDataSet",
-          Form.LEVELS: "vtkOverlappingAMR"}
+          Form.LEVELS: "vtkOverlappingAMR", Form.UNEVEN_LEVELS: "vtkNonOverlappingAMR"}
 _ERRORS = (tidepool.Error, KeyError, ValueError)
 
 
@@ -169,26 +169,28 @@ class TidepoolReader(VTKPythonAlgorithmBase):
         piece, pieces = info.Get(Pipeline.UPDATE_PIECE_NUMBER()), info.Get(Pipeline.UPDATE_NUMBER_OF_PIECES())
         step = self._catalog.step_at(time)
         present = [step[known.name] for known in self._dataset.fields
-                   if known.name in step and step[known.name].kind == known.kind]
+                   if known.name in step and step[known.name].kind == known.kind
+                   and (self._dataset.has_levels or step[known.name].level_number == known.level_number)]
         shown = [field for field in present if self._fields.ArrayIsEnabled(field.name)]
         if form == Form.POINTS:
             if present:
                 fill_points(output, present, shown, piece, pieces)
         elif self._grid:
             self._grid.fill(output, shown, info.Get(Pipeline.UPDATE_EXTENT()))
-        elif shown and form == Form.LEVELS:
-            fill_levels(output, shown, piece, pieces)
+        elif shown and self._dataset.has_levels:
+            fill_levels(output, shown, self._catalog.coarsest_grid(self._dataset, step), piece, pieces)
         elif shown:
-            _fill_blocks(output, step, shown, piece)
+            _fill_blocks(output, self._catalog, step, shown, piece)
         add_notes(output, step, shown)
         output.GetInformation().Set(vtkDataObject.DATA_TIME_STEP(), time)
 
 
-def _fill_blocks(output: Any, step: tidepool.Step, fields: list[tidepool.FieldArray], piece: int) -> None:
+def _fill_blocks(output: Any, catalog: Catalog, step: tidepool.Step, fields: list[tidepool.FieldArray],
+                 piece: int) -> None:
     """A block for each grid that the fields have in this step. The first piece has them all."""
     grids: dict[Any, list[tidepool.FieldArray]] = {}
     for field in fields:
-        grids.setdefault(grid_key(step, field.name), []).append(field)
+        grids.setdefault(catalog.grid_key(step, field.name), []).append(field)
     output.SetNumberOfBlocks(len(grids))
     for index, alike in enumerate(grids.values() if piece == 0 else []):
         grid = Grid(alike[0])

@@ -1,6 +1,7 @@
 #include "results/export/netcdf/header.hpp"
 
 #include <fmt/format.h>
+#include <hdf5.h>
 #include <netcdf.h>
 
 #include <cerrno>
@@ -9,7 +10,7 @@
 #include <set>
 
 #include "common/format/axes.hpp"
-#include "common/format/missing_value.hpp"
+#include "results/export/arrays.hpp"
 #include "results/export/chunks.hpp"
 #include "results/reader/units.hpp"
 
@@ -69,11 +70,18 @@ bool can_hold(Dtype dtype, double value) {
 
 std::optional<double> fill_value_of(const Variable& variable) {
   if (!variable.masked) return std::nullopt;
-  for (const double mark : marks_of(variable.field)) {
+  for (const double mark : marks_of_numbers(variable.field)) {
     if (is_integer(variable.dtype) ? can_hold(variable.dtype, mark) : !std::isnan(mark)) return mark;
   }
   if (is_integer(variable.dtype) || holds_coordinates(variable.field)) return std::nullopt;
   return NC_FILL_DOUBLE;  // The same number as NC_FILL_FLOAT.
+}
+
+// To netCDF a length of 0 means a record dimension, and NCO crashes on a second.
+Point shape_of(const Variable& variable) {
+  Point shape = variable.shape();
+  std::ranges::replace(shape, 0, 1);
+  return shape;
 }
 
 Point chunk_of(const Variable& variable) {
@@ -100,7 +108,7 @@ bool is_in_values_type(const std::string& name) {
          name == "flag_values" || name == "flag_masks";
 }
 
-// Goes on after a failure, which the library bears, and reports the first.
+// Goes on defining after a failure, and reports the first. But the library crashes if it is to write again.
 class HeaderWriter {
  public:
   explicit HeaderWriter(const Dataset& dataset) : dataset_(dataset), coordinates_(coordinates_of(dataset)) {
@@ -120,7 +128,7 @@ class HeaderWriter {
     std::ranges::transform(dataset_.variables, stored.begin(),
                            [this](const Variable& variable) { return define_variable(variable); });
     put_attributes(NC_GLOBAL, global_attributes());
-    check(nc_close(file_), "the file");
+    if (outcome_) close();
     return outcome_.map([&] { return stored; });
   }
 
@@ -131,6 +139,14 @@ class HeaderWriter {
     const bool is_disks = errno == ENOSPC || errno == EDQUOT || errno == EFBIG || errno == EIO;
     outcome_ = fail(Code::kUnavailable, "netCDF cannot write {}: {}", what,
                     is_disks ? std::strerror(errno) : nc_strerror(status));
+  }
+
+  // netCDF crashes if HDF5 fails to close the file, so the last reference is dropped here.
+  void close() {
+    hid_t file = 0;
+    const bool is_held = H5Fget_obj_ids(H5F_OBJ_ALL, H5F_OBJ_FILE, 1, &file) == 1 && H5Iinc_ref(file) > 0;
+    check(nc_close(file_), "the file");
+    if (outcome_ && is_held) check(H5Fclose(file) < 0 ? NC_EHDFERR : NC_NOERR, "the file");
   }
 
   [[nodiscard]] const std::string& record_name() const {
@@ -154,7 +170,7 @@ class HeaderWriter {
     if (name == dataset_.time_name) put_attributes(id, {{"standard_name", {.text = "time"}}});
     put_attributes(id, coordinate.attributes);
     std::vector<Value> values(std::min(coordinate.size, kCoordinateChunk));
-    for (size_t first = 0; first < coordinate.size; first += values.size()) {
+    for (size_t first = 0; outcome_ && first < coordinate.size; first += values.size()) {
       const size_t count = std::min(values.size(), coordinate.size - first);
       for (size_t i = 0; i < count; ++i) values[i] = value_at(first + i);
       check(nc_put_vara(file_, id, &first, &count, values.data()), name);
@@ -169,7 +185,18 @@ class HeaderWriter {
     std::vector<std::string> labels{dataset_.step_name, dataset_.time_name, dataset_.cycle_name};
     std::erase_if(labels, [&](const std::string& label) { return label.empty() || label == record_name(); });
     for (const Track& track : dataset_.tracks) labels.push_back(track.name);
+    for (const Variable& variable : dataset_.variables) {
+      std::ranges::copy_if(dataset_.coordinates_in(variable.field.attributes), std::back_inserter(labels),
+                           std::bind_front(&HeaderWriter::is_moving_grid, this));
+    }
     return with_coordinates(attributes, labels);
+  }
+
+  // CDO crashes on a variable that names one among its coordinates.
+  [[nodiscard]] bool is_moving_grid(const std::string& name) const {
+    return std::ranges::any_of(dataset_.variables, [&](const Variable& variable) {
+      return variable.field.name == name && !variable.only_step && !variable.axes.empty();
+    });
   }
 
   // Those given and those that the attributes name already, as the file calls them.
@@ -182,8 +209,11 @@ class HeaderWriter {
 
   StoredVariable define_variable(const Variable& variable) {
     const FieldSpec& field = variable.field;
-    StoredVariable stored{
-        {}, fill_value_of(variable), chunk_of(variable), dataset_.positions_of(variable).size()};
+    StoredVariable stored{{},
+                          fill_value_of(variable),
+                          shape_of(variable),
+                          chunk_of(variable),
+                          dataset_.positions_of(variable).size()};
     std::vector<int> dimensions;
     std::vector<size_t> chunk = variable.on_axes(stored.chunk);
     if (!variable.only_step) {
@@ -192,9 +222,13 @@ class HeaderWriter {
     }
     for (size_t axis = 0; axis < variable.axes.size(); ++axis) {
       const std::string& name = variable.axes[axis];
-      dimensions.push_back(define_dimension(name, name, variable.on_axes(variable.shape())[axis]));
+      dimensions.push_back(define_dimension(name, name, variable.on_axes(stored.shape)[axis]));
     }
-    Attributes attributes = with_coordinates(stored_attributes(dataset_, variable), {});
+    Attributes attributes = stored_attributes(dataset_, variable);
+    std::vector<std::string> fixed = dataset_.coordinates_in(attributes);
+    std::erase_if(fixed, std::bind_front(&HeaderWriter::is_moving_grid, this));
+    set_coordinates(attributes, fixed);
+    attributes = with_coordinates(attributes, {});
     // By these two, xarray restores the type.
     if (is_bool(variable.dtype)) attributes["dtype"] = {.text = "bool"};
     if (variable.kind == ArrayKind::kText) attributes["_Encoding"] = {.text = "utf-8"};
@@ -209,10 +243,13 @@ class HeaderWriter {
       check(
           nc_def_var(file_, name.c_str(), type, static_cast<int>(dimensions.size()), dimensions.data(), &id),
           name);
-      check(nc_def_var_chunking(file_, id, NC_CHUNKED, chunk.data()), name);
-      check(nc_def_var_deflate(file_, id, /*shuffle=*/1, /*deflate=*/1, /*deflate_level=*/1), name);
-      check(stored.fill_value ? nc_put_att_double(file_, id, "_FillValue", type, 1, &*stored.fill_value)
-                              : nc_def_var_fill(file_, id, NC_NOFILL, nullptr),
+      if (!dimensions.empty()) {
+        check(nc_def_var_chunking(file_, id, NC_CHUNKED, chunk.data()), name);
+        check(nc_def_var_deflate(file_, id, /*shuffle=*/1, /*deflate=*/1, /*deflate_level=*/1), name);
+      }
+      check(stored.fill_value
+                ? nc_put_att_double(file_, id, "_FillValue", type, 1, &*stored.fill_value)
+                : nc_def_var_fill(file_, id, field.domain().cells() > 0 ? NC_NOFILL : NC_FILL, nullptr),
             name);
       Attributes own = attributes;
       if (name != wanted) own.emplace("long_name", Attribute{.text = wanted});

@@ -12,6 +12,7 @@ struct StoredVariable {
   std::vector<std::string> names;
   // The one mark of cells without data. NCO's arithmetic knows neither NaN nor `missing_value`.
   std::optional<double> fill_value;
+  Point shape{};         // An axis with no cells has one, with no data.
   Point chunk{};         // A tile, or a number of its planes that divides the tile's.
   uint64_t entries = 0;  // Along its axis of steps.
 };

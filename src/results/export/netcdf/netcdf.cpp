@@ -9,7 +9,7 @@
 #include <cstring>
 #include <mutex>
 
-#include "common/format/missing_value.hpp"
+#include "results/export/arrays.hpp"
 #include "results/export/chunks.hpp"
 #include "results/export/netcdf/header.hpp"
 
@@ -29,7 +29,8 @@ void shuffle(const Variable& variable, std::optional<double> fill_value, ByteSpa
     std::memcpy(&values[i], &cells[(i * components + component) * sizeof(T)], sizeof(T));
   if (fill_value) {
     const auto fill = static_cast<T>(*fill_value);
-    const double missing = missing_value_of(variable.field).value_or(*fill_value);
+    const std::vector<double> marks = marks_of_numbers(variable.field);
+    const double missing = marks.empty() ? *fill_value : marks.back();
     for (T& value : values) value = std::isnan(value) || static_cast<double>(value) == missing ? fill : value;
   }
   const auto* bytes = reinterpret_cast<const uint8_t*>(values.data());
@@ -111,15 +112,31 @@ class ValueWriter {
   Result<> open_arrays(hid_t file) {
     for (size_t number = 0; number < stored_.size(); ++number) {
       const Variable& variable = dataset_.variables[number];
-      const auto shape = on_file_axes(variable, stored_[number].entries, variable.shape());
+      const auto shape = on_file_axes(variable, stored_[number].entries, stored_[number].shape);
       for (const std::string& name : stored_[number].names) {
         const hid_t array = H5Dopen2(file, name.c_str(), H5P_DEFAULT);
         if (array < 0) return check_hdf5(array);
         arrays_[name] = array;
+        if (shape.empty()) continue;
         if (Result<> grown = check_hdf5(H5Dset_extent(array, shape.data())); !grown) return grown;
       }
     }
     return {};
+  }
+
+  // An array with no axes has no chunks, and shuffling leaves its one value as it is.
+  Result<> write_chunk(hid_t array, const std::vector<hsize_t>& offset, Deflater& deflater) {
+    return deflater.deflate().and_then([&](std::span<const uint8_t> packed) {
+      const std::lock_guard lock(mutex_);
+      H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // Each thread has its own setting.
+      if (!offset.empty())
+        return check_hdf5(H5Dwrite_chunk(array, H5P_DEFAULT, 0, offset.data(), packed.size(), packed.data()));
+      const hid_t type = H5Dget_type(array);
+      Result<> done =
+          check_hdf5(H5Dwrite(array, type, H5S_ALL, H5S_ALL, H5P_DEFAULT, deflater.input().data()));
+      H5Tclose(type);
+      return done;
+    });
   }
 
   Result<> write_tile(const TileValues& tile) {
@@ -130,19 +147,18 @@ class ValueWriter {
     constexpr size_t kPlanes = kStackAxes;
     Point start{};
     for (size_t axis = 0; axis < kMaxAxes; ++axis) start[axis] = tile.position[axis] * variable.tile[axis];
-    for (ByteSpan rest = tile.values.span(); !rest.empty() && start[kPlanes] < variable.field.shape[0];
+    std::vector<std::byte> masked;
+    if (is_complex(variable.dtype)) masked.assign(tile.values.span().begin(), tile.values.span().end());
+    mask_complex_values(variable.field, masked);
+    for (ByteSpan rest = masked.empty() ? tile.values.span() : masked;
+         !rest.empty() && start[kPlanes] < variable.field.shape[0];
          rest = rest.subspan(chunk_bytes), start[kPlanes] += stored.chunk[kPlanes]) {
       const auto offset = on_file_axes(variable, tile.entry, start);
       for (size_t component = 0; component < stored.names.size(); ++component) {
         with_scalar(variable.dtype, [&]<class T>(T) {
           shuffle<T>(variable, stored.fill_value, rest, component, deflater.input());
         });
-        Result<> done = deflater.deflate().and_then([&](std::span<const uint8_t> packed) {
-          const std::lock_guard lock(mutex_);
-          H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // Each thread has its own setting.
-          return check_hdf5(H5Dwrite_chunk(arrays_.at(stored.names[component]), H5P_DEFAULT, 0, offset.data(),
-                                           packed.size(), packed.data()));
-        });
+        Result<> done = write_chunk(arrays_.at(stored.names[component]), offset, deflater);
         if (!done) return done;
       }
     }
