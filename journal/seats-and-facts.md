@@ -76,6 +76,4 @@ The tests of a script's next program went with the feature. Their cases are now 
 ## What is left
 
 - One program that runs two simulations of one name, or restarts one in a worker, makes the calls of one that connects for each output. It must name its runs. So must a script under one `tidepool run`.
-- Ranks that `exec` a second simulation can mix a step if some had not opened the first: their seats are free. The others are refused, so the job fails.
-- A roster of over 16,384 ranks loses seats in a handover. Such a launch is then not failed by its ranks, and only directness keeps programs apart.
 - A disputed label is not kept for a step that is published from a parked ledger, nor once the run is closed. Only the latest is kept.

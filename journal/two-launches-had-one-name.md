@@ -76,6 +76,5 @@ A file left by each process that loads the library would catch those that die af
 
 - If ranks deal out steps differently each time, a second simulation's rank may happen to send only later steps than the first's did.
 - One program that runs two simulations of one name makes the calls of one that connects for each output.
-- A roster of over 16,384 ranks loses seats in a handover or a crash.
 - A helper whose monotonic clock stands still, as in a frozen virtual machine, makes a launch seem younger.
 - A cluster whose job numbers start again can give a step the port of its namesake. For the default range of ports that is one chance in about 28,000.

@@ -6,4 +6,17 @@
 
 **Cause.** A launch's mark is the host name and port of `--control-port`, and a machine joins the newest living launch with its mark.
 
-**Not fixed.** `test_mpich_launches_whose_heads_have_one_name_share_no_step` is expected to fail.
+**Fixed in part.** Before a machine joins the newest launch, the helper looks at the four before it. If one lacks that machine too, and has shown life since the machine's ranks were started, `open` is refused.
+That covers launches whose same machines open first. `test_so_is_one_that_two_living_launches_with_its_address_await` shows it.
+
+**Cost.** After a launch that died before all its machines had opened the run, the next one's may wait up to 10 s, which is longer than the living are silent. Each machine makes up to four more reads of the store.
+
+**Left.** If machine 0 of one launch is followed by machine 1 of the other, the pool has heard exactly what one launch would say. Only a better mark can tell, and none of these serves:
+
+| Mark | Why not |
+|---|---|
+| The head's address, as the proxy has it | It differs between the machines of one launch, and two clusters may both use the same private one |
+| The ranks' folder, arguments or variables | They may differ within a launch, and be equal in two |
+| The name of the launch's PMI store | Only the PMI socket gives it, which is MPI's own, and is closed after `MPI_Finalize` |
+
+While the store is down, the elders know only the newest launch, and make no such check. `tidepool run` avoids all of it. `test_mpich_launches_whose_heads_have_one_name_share_no_step` is expected to fail.

@@ -1,9 +1,12 @@
 """Jobs whose runs are mixed up."""
 
+import pytest
+
 import tidepool
 from open_bugs.expecting import expect, open_bug
 from support.processes import wait_until
-from writer.ranks import command, judged, judged_job, run, slow_rank, through_ssh, under_mpich
+from writer.ranks import command, judged, judged_job, run, slow_rank, through_ssh, under_mpich, under_srun
+from writer.test_ways_out import program
 
 ONE_WRITER = """
 pool = tidepool.connect(sys.argv[1])
@@ -20,17 +23,14 @@ def expect_no_mixed_step(pool, name):
             expect(len(set(values)) == 1, f"step {number} of {each.run} holds {values}")
 
 
-@open_bug("a machine joins the newest living launch whose head has that host name and port")
+@open_bug("the pool hears the same as from the two machines of one launch")
 def test_mpich_launches_whose_heads_have_one_name_share_no_step(shared_pool):
-    def program(value, then=""):
+    def rank(value, then=""):
         return shared_pool, "namesakes", f"start(2); put([0], rank, value={value}); sim.flush(); {then}"
 
-    stay = "pause(); os._exit(0)"
-    with slow_rank(*program(1, stay), **under_mpich(0, 2)), slow_rank(*program(2, stay), **under_mpich(0, 2)):
-        if run(*program(1), **under_mpich(1, 2)).returncode == 0:  # A refusal mixes nothing.
-            wait_until(lambda: any(each.steps() for each in
-                                   tidepool.results(shared_pool.store).runs("namesakes")))
-    expect_no_mixed_step(shared_pool, "namesakes")
+    with slow_rank(*rank(1, "pause(); os._exit(0)"), **under_mpich(0, 2)):
+        if run(*rank(2), **under_mpich(1, 2)).returncode == 0:  # A refusal mixes nothing.
+            expect_no_mixed_step(shared_pool, "namesakes")
 
 
 @open_bug("all processes under one `tidepool run` get one run")
@@ -46,6 +46,23 @@ def test_an_lsf_job_from_a_login_node_keeps_its_ranks_behind_ssh(shared_pool, tm
     done = judged_job(command(shared_pool, "lsf", "start(2); os.write(1, f'{sim.run} '.encode())", launcher))
     first, second = done.stdout.split()
     expect(first == second, f"one launch opened {first} and {second}")
+
+
+UNSENT = {
+    "named": "start(3, run='r'); put([0], rank)",
+    "stride": "start(run='r'); put([0, 2, 4][rank::2])",
+    "absent": "rank or (start(2), put([0], 0))",
+    "vanished": "start(2); rank and os._exit(0); put([0], 0)",
+    "worker": program("worker", "put(range(2 - rank), rank)"),
+}
+
+
+@open_bug("no rank knows that the others will send no more")
+@pytest.mark.parametrize("name", UNSENT)
+def test_a_plain_launch_fails_for_a_block_that_is_never_sent(shared_pool, name):
+    statuses = {run(shared_pool, name, UNSENT[name], **under_srun(rank, 2)).returncode for rank in (1, 0)}
+    assert statuses <= {0, 120}
+    expect(120 in statuses, "every rank passed")
 
 
 @open_bug("a launch shows life only while a rank is connected")

@@ -14,9 +14,10 @@ constexpr int kInDoubt = -1;
 
 class Launches : public testing::Test {
  protected:
-  // The number of the launch, for a machine whose ranks were started by process `starter`.
+  // The number of the launch, for a machine whose ranks were started by process `starter`. The earlier
+  // launches have ended.
   int ask(uint64_t machine, uint64_t starter, std::optional<uint64_t> overlapping = std::nullopt) {
-    const Finding finding = find(Site{machine, starter}, {overlapping});
+    const Finding finding = find(Site{machine, starter}, {.overlapping = overlapping, .ended_rival = 0});
     const PlacedRun* const placed = std::get_if<PlacedRun>(&finding);
     return placed != nullptr ? static_cast<int>(placed->placing.launch) : kInDoubt;
   }
@@ -47,6 +48,14 @@ TEST_F(Launches, ALateRequestOfAnEndedLaunchDoesNotDisturbTheNext) {
   EXPECT_EQ(ask(0, 200), 1);
   EXPECT_EQ(ask(0, 100), 0);
   EXPECT_EQ(ask(1, 201, 1), 1);
+}
+
+TEST_F(Launches, OnlyAnEarlierLaunchThatLacksTheMachineIsARival) {
+  ask(0, 100);
+  ask(1, 101, 0);
+  ask(0, 200);
+  EXPECT_EQ(std::get<PlacedRun>(find({1, 201}, {1})).placing.launch, 1);
+  EXPECT_EQ(std::get<Rival>(find({2, 202}, {1})).launch, 0);
 }
 
 TEST_F(Launches, AMachineInDoubtGetsTheLatestSignOfLife) {

@@ -62,6 +62,24 @@ TEST(Roster, ACrowdOfWorkersDoesNotPushASeatOutOfAHandover) {
   EXPECT_THAT(moved.roll({rival}).contested, testing::ElementsAre(1));
 }
 
+TEST(Roster, TheLargestLaunchKeepsEverySeatThroughAHandover) {
+  Roster roster;
+  for (uint32_t rank = 0; rank < kMaxBlocksPerStep; ++rank) roster.note(arrival(rank + 1, rank, 10));
+  Roster moved = roster_of(roster.visits());
+  const Visit rival = arrival(0, kMaxBlocksPerStep - 1, 11);
+  moved.note(rival);
+  EXPECT_THAT(moved.roll({rival}).contested, testing::ElementsAre(kMaxBlocksPerStep - 1));
+}
+
+TEST(Roster, OneThatWorkersHaveFilledStillKeepsProgramsApart) {
+  Roster roster;
+  for (uint64_t worker = 0; worker < 140'000; ++worker) roster.note(arrival(worker + 10, 0, 10));
+  const Visit rival = arrival(4, 1, 21);
+  roster.note(kSecond);
+  roster.note(rival);
+  EXPECT_THAT(roster.roll({rival}).contested, testing::ElementsAre(1));
+}
+
 TEST(Roster, TheLatestRemarkOutlastsMergingAndIdling) {
   const Visit latest{.remark = StepRemark{5, "two times"}};
   const Roster merged = roster_of({latest, {.remark = StepRemark{3, "two cycles"}}, latest});

@@ -81,6 +81,39 @@ def assert_asks_for_a_name(rank, cause):
     assert rank.returncode != 0 and cause in rank.stderr and "tidepool run --" in rank.stderr, rank.stderr
 
 
+def test_so_is_one_that_two_living_launches_with_its_address_await(shared_pool):
+    staying = shared_pool, "namesakes", "start(2); put([0]); sim.flush(); pause(); os._exit(0)"
+    with slow_rank(*staying, **under_mpich(0, 2)), slow_rank(*staying, **under_mpich(0, 2)):
+        late = run(shared_pool, "namesakes", "start(2, open_timeout=12); put([0], 1)", **under_mpich(1, 2))
+    assert_asks_for_a_name(late, "both launches are running")
+
+
+def test_but_not_if_the_earlier_had_died(shared_pool):
+    run(shared_pool, "successor", "start(2); put([0]); sim.flush(); os._exit(1)", **under_mpich(0, 2))
+    with slow_rank(shared_pool, "successor", "start(2); put([0], value=2); pause()", **under_mpich(0, 2)):
+        assert_quiet(run(shared_pool, "successor", "start(2); put([0], 1, value=2)", **under_mpich(1, 2)))
+    assert published(shared_pool, "successor", 0)["u"][...].tolist() == [2] * 8
+
+
+def after_exec(pool, name, text):
+    return f"os.execve(sys.executable, {command(pool, name, text)!r}, os.environ)"
+
+
+@pytest.mark.parametrize("execs", [0, 1])
+def test_ranks_that_exec_a_second_simulation_keep_it_from_the_first(shared_pool, execs):
+    name, text = f"execs-{execs}", "start(2); put([0], rank, value=rank)"
+    first, second = (run(shared_pool, name, after_exec(shared_pool, name, text) if rank == execs else text,
+                         **under_srun(rank, 2)) for rank in (0, 1))
+    assert_passes(first)
+    assert_asks_for_a_name(second, "another program has opened")
+
+
+def test_ranks_that_all_exec_their_simulation_share_its_run(shared_pool):
+    text = after_exec(shared_pool, "all exec", "start(2); put([0], rank)")
+    assert_passes(launch(MPICH, 2, shared_pool, "all exec", text))
+    assert published(shared_pool, "all exec", 0)
+
+
 def go_idle(pool):
     wait_until(lambda: tidepool.results(pool.store)["jet"].state() == "idle", what="the run to go idle")
 

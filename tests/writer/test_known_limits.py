@@ -6,10 +6,9 @@ import numpy as np
 import pytest
 
 import tidepool
-from support.launchers import MPICH
 from support.processes import wait_until
 from support.writing import published, save
-from writer.ranks import command, launch, run
+from writer.ranks import run
 
 FIELDS = {"u": tidepool.Field((8,), "float32", 2, lossless=True)}
 BLOCK = np.ones(4, "float32")
@@ -41,17 +40,6 @@ def test_a_rank_may_be_any_number_of_steps_ahead_of_its_peer(shared_pool):
         save(sim, 99_999, "u", 0, (0,), BLOCK)
         if not any(sim.send(100_000, "u", 0, (0,), BLOCK) for _ in range(2)):
             raise Shown
-
-
-@known("a rank that has never opened the run leaves its seat free")
-def test_ranks_that_exec_a_second_simulation_keep_it_from_the_first(shared_pool):
-    # Rank 0's second program would be refused, and its failure could end the job before rank 1 has sent.
-    second = command(shared_pool, "execs", "rank and (start(2), put([0], 1, value=2), pool.close())")
-    first = f"rank or (start(2), put([0], 0), sim.flush()); os.execv(sys.executable, {second!r})"
-    launch(MPICH, 2, shared_pool, "execs", first)
-    shared_pool.run("close", "execs")
-    if tidepool.results(shared_pool.store)["execs"].steps():
-        raise Shown
 
 
 def test_a_removed_run_s_handle_cannot_send_to_its_namesake(shared_pool):

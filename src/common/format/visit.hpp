@@ -11,8 +11,10 @@ struct Seat {
   uint32_t count = 1;    // Of the run's seats. 0 if that is not known.
   uint64_t holder = 0;   // The same in all the processes of one program.
   bool is_done = false;  // That program will send no more.
+  // The programs that its process has run before it. Ranks that differ in this run different simulations.
+  std::optional<uint32_t> forerunners;
   bool operator==(const Seat&) const = default;
-  MSGPACK_DEFINE(number, count, holder, is_done)
+  MSGPACK_DEFINE(number, count, holder, is_done, forerunners)
 };
 
 // Something wrong with a step that was published all the same.

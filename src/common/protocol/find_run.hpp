@@ -1,5 +1,5 @@
-// How a rank learns its default run. The pool gives each launch a run that no other has. Two launches with
-// one mark never live at once, since a mark that can recur holds a port or a process number.
+// How a rank learns its default run. The pool gives each launch a run that no other has. A mark that can
+// recur holds a host's name and a port or process number, so launches with one mark seldom live at once.
 #pragma once
 
 #include "common/env/loop.hpp"
@@ -9,6 +9,8 @@ namespace tp {
 
 // A launch's machines are taken to start within this time of each other.
 constexpr Duration kLaunchSpread = 10min;
+// Between two signs of life.
+constexpr Duration kLongestFindPause = 8s;
 
 // A reading of a helper's stopwatch, which is never set. Only a helper with the same one can tell how long
 // ago it was: that helper, or another on its machine, until the machine restarts.

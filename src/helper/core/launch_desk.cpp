@@ -13,6 +13,13 @@ FoundRun found(const std::optional<PlacedRun>& placed) {
   return placed ? FoundRun{placed->run, placed->placing.is_first} : FoundRun();
 }
 
+// Before the machine's ranks were started. The time of day may have been set back.
+bool has_ended(const Rival& rival, const Stamp& present, Duration age_of_machine) {
+  return std::abs(ms_between(rival.alive, present)) >
+         static_cast<double>(
+             to_ms(std::max<Duration>(age_of_machine, kLongestFindPause + 2 * kLaunchPatience)));
+}
+
 }  // namespace
 
 LaunchDesk::LaunchDesk(Node& node, Elders& elders) : node_(node), elders_(elders) {
@@ -79,6 +86,12 @@ Task<Result<std::optional<PlacedRun>>> LaunchDesk::find(FindRun request, Princip
       remember(news);
       if (placed->is_new) elders_.tell(news);
       co_return *placed;
+    }
+    if (const Rival* rival = std::get_if<Rival>(&**answer)) {
+      const Stamp now = co_await date(mark, rival->launch, rival->alive);
+      if (!has_ended(*rival, now, node_.loop.now() - began)) co_return std::nullopt;
+      evidence.ended_rival = rival->launch;
+      continue;
     }
     const Doubt doubt = std::get<Doubt>(**answer);
     if (!doubt.alive) co_return std::nullopt;

@@ -15,7 +15,32 @@ Result<std::optional<T>> read_if_there(Store& store, const std::string& key) {
   return unwrap<T>(FileKind::kLaunch, bytes->span()).map([](T value) { return std::optional(value); });
 }
 
-using Place = std::variant<Placing, Doubt>;
+using Place = std::variant<Placing, Doubt, Rival>;
+
+// Empty if it is damaged.
+Result<std::optional<Stamp>> read_life(Store& store, const RunId& mark, uint64_t launch) {
+  const Result<Buffer> life = store.read_all(layout::launch(mark, launch));
+  if (!life) return fail(Code::kUnavailable, "{}", life.error().message);
+  if (const auto unix_ms = unwrap<int64_t>(FileKind::kLaunch, life->span()))  // From an earlier release.
+    return Stamp{.unix_ms = *unix_ms};
+  const Result<Stamp> alive = unwrap<Stamp>(FileKind::kLaunch, life->span());
+  return alive ? std::optional(*alive) : std::nullopt;
+}
+
+Result<Place> join(Store& store, const RunId& mark, uint64_t newest, const Site& site,
+                   const Evidence& evidence) {
+  constexpr uint64_t kMostRivals = 4;
+  for (uint64_t launch = std::min(newest, evidence.ended_rival.value_or(newest));
+       launch-- > newest - std::min(newest, kMostRivals);) {
+    const Result<bool> is_seated = has_file(store, layout::launch_seat(mark, launch, site.machine));
+    if (!is_seated) return fail(is_seated.error());
+    if (*is_seated) continue;
+    const Result<std::optional<Stamp>> alive = read_life(store, mark, launch);
+    if (!alive) return fail(alive.error());
+    if (*alive) return Rival{launch, **alive};
+  }
+  return Placing{newest, false};
+}
 
 Result<Place> decide(Store& store, const RunId& mark, const Site& site, const Evidence& evidence) {
   const Result<std::vector<StoreEntry>> files = store.list(layout::launch_folder(mark));
@@ -29,15 +54,9 @@ Result<Place> decide(Store& store, const RunId& mark, const Site& site, const Ev
   if (*seated && **seated != site.starter) return Placing{*newest + 1, true};
   // Another helper is at work on the same request, which may be the launch's first.
   if (*seated) return Placing{*newest, true};
-  if (evidence.overlapping == newest) return Placing{*newest, false};
+  if (evidence.overlapping == newest) return join(store, mark, *newest, site, evidence);
   if (evidence.long_over == newest) return Placing{*newest + 1, true};
-
-  const Result<Buffer> life = store.read_all(layout::launch(mark, *newest));
-  if (!life) return fail(Code::kUnavailable, "{}", life.error().message);
-  Result<Stamp> alive = unwrap<Stamp>(FileKind::kLaunch, life->span());
-  if (const auto unix_ms = unwrap<int64_t>(FileKind::kLaunch, life->span()))  // From an earlier release.
-    alive = Stamp{.unix_ms = *unix_ms};
-  return Doubt{*newest, alive ? std::optional(*alive) : std::nullopt};
+  return read_life(store, mark, *newest).map([&](auto alive) { return Place(Doubt{*newest, alive}); });
 }
 
 Result<Place> place_site(Store& store, const RunId& mark, const Site& site, const Evidence& evidence) {
@@ -46,7 +65,7 @@ Result<Place> place_site(Store& store, const RunId& mark, const Site& site, cons
   if (!known) return fail(known.error());
   if (*known) return **known;
   Result<Place> decided = decide(store, mark, site, evidence);
-  if (!decided || std::holds_alternative<Doubt>(*decided)) return decided;
+  if (!decided || !std::holds_alternative<Placing>(*decided)) return decided;
   const Placing placing = std::get<Placing>(*decided);
   if (placing.is_first) {
     if (const Result<> noted = note_life(store, mark, placing.launch, site.alive); !noted)
@@ -99,12 +118,14 @@ Result<PlacedRun> name_run(Store& store, const FindRun& request, Placing placing
 
 }  // namespace
 
-bool is_long_over(const Stamp& alive, const Stamp& present, Duration age_of_machine) {
+double ms_between(const Stamp& alive, const Stamp& present) {
   const auto between = [](auto from, auto to) { return static_cast<double>(to) - static_cast<double>(from); };
-  const double silent_ms = alive.incarnation == present.incarnation
-                               ? between(alive.ticks_ms, present.ticks_ms)
-                               : between(alive.unix_ms, present.unix_ms);
-  return silent_ms > static_cast<double>(to_ms(age_of_machine + kLaunchSpread));
+  return alive.incarnation == present.incarnation ? between(alive.ticks_ms, present.ticks_ms)
+                                                  : between(alive.unix_ms, present.unix_ms);
+}
+
+bool is_long_over(const Stamp& alive, const Stamp& present, Duration age_of_machine) {
+  return ms_between(alive, present) > static_cast<double>(to_ms(age_of_machine + kLaunchSpread));
 }
 
 Result<> note_life(Store& store, const RunId& mark, uint64_t launch, const Stamp& alive) {
@@ -119,6 +140,7 @@ Result<Finding> find_run(Store& store, const FindRun& request, const Principal& 
       request.site ? place_site(store, request.mark, *request.site, evidence) : Place();
   if (!place) return fail(place.error());
   if (const Doubt* doubt = std::get_if<Doubt>(&*place)) return *doubt;
+  if (const Rival* rival = std::get_if<Rival>(&*place)) return *rival;
   const Result<PlacedRun> placed = name_run(store, request, std::get<Placing>(*place));
   if (!placed) return fail(placed.error());
   if (placed->run.empty() != request.is_named) {

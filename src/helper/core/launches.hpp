@@ -63,17 +63,27 @@ struct Doubt {
   std::optional<Stamp> alive;  // Its latest sign of life.
 };
 
-using Finding = std::variant<PlacedRun, Doubt>;
+// A machine would join the newest launch, but an earlier one lacks it too. Heads of one name can give one
+// mark to launches that live at once.
+struct Rival {
+  uint64_t launch = 0;
+  Stamp alive;
+};
+
+using Finding = std::variant<PlacedRun, Doubt, Rival>;
 
 // Of the time since a machine's ranks were started.
 struct Evidence {
   std::optional<uint64_t>
       overlapping;                    // This launch has been alive in it. Nothing else lets the machine join.
   std::optional<uint64_t> long_over;  // This one has been silent since long before.
+  std::optional<uint64_t>
+      ended_rival;  // This one has been silent for all of it, and for longer than the living are.
   bool operator==(const Evidence&) const = default;
 };
 
 // By the stopwatch if both stamps are of one helper, and otherwise by the time of day.
+double ms_between(const Stamp& alive, const Stamp& present);
 bool is_long_over(const Stamp& alive, const Stamp& present, Duration age_of_machine);
 
 Result<Finding> find_run(Store& store, const FindRun& request, const Principal& who,

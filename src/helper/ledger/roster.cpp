@@ -3,8 +3,10 @@
 namespace tp {
 namespace {
 
+// Past these two, only visits that tell of a seat are kept.
 constexpr size_t kMostWriters = 2 * size_t{kMaxBlocksPerStep};
 constexpr size_t kMostHandedOver = 32'768;
+constexpr size_t kMostVisits = 2 * kMostWriters;
 
 }  // namespace
 
@@ -14,13 +16,19 @@ void Roster::count(const Visit& visit, int times) {
   if ((done_[visit.seat->number] += times) == 0) done_.erase(visit.seat->number);
 }
 
+bool Roster::has_claim(const Seat& seat) const {
+  const auto claims = claims_.find(seat.number);
+  return claims != claims_.end() && claims->second.contains(seat.holder);
+}
+
 bool Roster::note(Visit visit) {
   if (visit.remark) {
     const bool is_later = remark_ < *visit.remark;
     if (is_later) remark_ = std::move(*visit.remark);
     return is_later;
   }
-  if (writers_.size() >= kMostWriters && !writers_.contains(visit.writer)) return false;
+  const size_t limit = visit.seat && !has_claim(*visit.seat) ? kMostVisits : kMostWriters;
+  if (writers_.size() >= limit && !writers_.contains(visit.writer)) return false;
   const auto [entry, is_new] = writers_.try_emplace(visit.writer);
   Visit& known = entry->second;
   if (!is_new && visit.serial <= known.serial) return false;
@@ -34,6 +42,7 @@ bool Roster::note(Visit visit) {
   if (visit.seat) {
     seats_ = std::max(seats_, visit.seat->count);
     claims_[visit.seat->number].insert(visit.seat->holder);
+    if (visit.seat->forerunners) forerunners_.insert(*visit.seat->forerunners);
   }
   return is_news;
 }
@@ -46,7 +55,8 @@ Roll Roster::roll(const std::vector<Visit>& visitors) const {
   for (const Visit& visit : visitors) {
     if (!visit.seat) continue;
     const auto claims = claims_.find(visit.seat->number);
-    if (claims != claims_.end() && claims->second.size() > 1) roll.contested.insert(claims->first);
+    const bool has_rival = claims != claims_.end() && claims->second != std::set{visit.seat->holder};
+    if (has_rival || forerunners_.size() > 1) roll.contested.insert(visit.seat->number);
   }
   return roll;
 }
@@ -57,7 +67,6 @@ std::vector<Visit> Roster::visits() const {
   std::vector<const Visit*> others;
   std::set<std::pair<uint32_t, uint64_t>> claims;
   for (const auto& [writer, visit] : writers_) {
-    if (visits.size() == kMostHandedOver) break;
     const bool tells_of_seat =
         visit.seat && (claims.emplace(visit.seat->number, visit.seat->holder).second || visit.seat->is_done);
     if (tells_of_seat || !visit.leaving) {
@@ -66,7 +75,7 @@ std::vector<Visit> Roster::visits() const {
       others.push_back(&visit);
     }
   }
-  others.resize(std::min(others.size(), kMostHandedOver - visits.size()));
+  others.resize(std::min(others.size(), kMostHandedOver - std::min(kMostHandedOver, visits.size())));
   for (const Visit* visit : others) visits.push_back(*visit);
   return visits;
 }

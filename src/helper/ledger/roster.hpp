@@ -18,12 +18,12 @@ class Roster {
   [[nodiscard]] Roll roll(const std::vector<Visit>& visitors) const;
   [[nodiscard]] const StepRemark& remark() const { return remark_; }
   [[nodiscard]] size_t size() const { return writers_.size(); }
-  // For a handover. They are too few to hold it up, so a very large roster loses some: first those that have
-  // left and tell nothing of a seat.
+  // For a handover. A very large roster leaves out some that have left and tell nothing of a seat.
   [[nodiscard]] std::vector<Visit> visits() const;
 
  private:
   void count(const Visit& visit, int times);
+  [[nodiscard]] bool has_claim(const Seat& seat) const;
 
   std::map<uint64_t, Visit> writers_;
   StepRemark remark_;
@@ -32,6 +32,7 @@ class Roster {
   uint32_t seats_ = 0;
   std::map<uint32_t, std::set<uint64_t>> claims_;  // All who have asked for each seat.
   std::map<uint32_t, int> done_;                   // How many visits say so of each seat.
+  std::set<uint32_t> forerunners_;                 // As the seats count them.
 };
 
 // What an idle run keeps of its visits. Nobody has it open.

@@ -257,6 +257,7 @@ Result<Launch> choose_run(const char* given, const Surroundings& surroundings) {
   if (launch.ranks != 1) {
     const ProcessInfo& first = launchers.ancestry().processes()[program];
     launch.seat->holder = mix(first.identity, first.stack);
+    if (!launch.is_worker) launch.seat->forerunners = first.forerunners;
   }
   return launch;
 }

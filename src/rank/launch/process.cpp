@@ -1,14 +1,18 @@
 #include "rank/launch/process.hpp"
 
+#include <fcntl.h>
 #include <pthread.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <random>
+#include <set>
 #include <sstream>
 
 #include "common/base/digest.hpp"
@@ -42,6 +46,27 @@ uint64_t birth_of(uint32_t pid, const std::string& tick) {
 std::vector<ProcessInfo>& bequest() {
   static auto& processes = *new std::vector<ProcessInfo>;  // Exit handlers may need it.
   return processes;
+}
+
+// Each program leaves an empty file open, which is named for it. That outlasts any exec, as a variable would
+// not.
+uint32_t count_forerunners(const ProcessInfo& self) {
+  const std::string of_process = fmt::format("tidepool-program-{:x}-", self.identity);
+  const std::string own = fmt::format("{}{:x}", of_process, mix(self.identity, self.stack));
+  std::set<std::string> others;
+  std::error_code gone;
+  for (const auto& descriptor : std::filesystem::directory_iterator("/proc/self/fd", gone)) {
+    const std::string file = std::filesystem::read_symlink(descriptor, gone);
+    if (file.find(of_process) != std::string::npos && file.find(own) == std::string::npos)
+      others.insert(file);
+  }
+  // Clear of the standard streams, which may be closed, and of the numbers that scripts choose.
+  constexpr int kLeastDescriptor = 64;
+  if (const int file = memfd_create(own.c_str(), MFD_CLOEXEC); file >= 0) {
+    fcntl(file, F_DUPFD, kLeastDescriptor);
+    close(file);
+  }
+  return others.size();
 }
 
 }  // namespace
@@ -97,6 +122,8 @@ std::vector<ProcessInfo> lineage() {
                      birth_of(number, fields[kStartTime]), std::stoull(fields[kStack]),
                      (std::stoull(fields[kFlags]) & kForkedWithoutExec) != 0});
     pid = fields[kParent];
+    if (!bequest().empty() && bequest().front().pid == number)
+      found.back().forerunners = bequest().front().forerunners;
     if (found.size() > 1 || bequest().empty() || bequest().front().pid == number) continue;
     found.insert(found.end(), bequest().begin(), bequest().end());
     break;
@@ -104,7 +131,10 @@ std::vector<ProcessInfo> lineage() {
   return found;
 }
 
-void bequeath_lineage() { bequest() = lineage(); }
+void bequeath_lineage() {
+  bequest() = lineage();
+  if (!bequest().empty()) bequest().front().forerunners = count_forerunners(bequest().front());
+}
 
 std::string control_groups() {
   std::ostringstream text;

@@ -22,6 +22,8 @@ struct ProcessInfo {
   uint64_t birth = 0;    // Differs among the processes of one boot.
   uint64_t stack = 0;    // Where it begins, which changes when the process runs another program.
   bool is_fork = false;  // It still runs its parent's program.
+  // Only of this process: how many programs with this library it has run before the present one.
+  uint32_t forerunners = 0;
 };
 
 // Random. A forked child gets another.
@@ -37,7 +39,8 @@ bool has_children();
 
 // This process, its parent and so on, as far as /proc shows them.
 std::vector<ProcessInfo> lineage();
-// From now on a forked child has this process for its parent, even as an orphan. Not beside other threads.
+// From now on a forked child has this process for its parent, even as an orphan, and a program that it runs
+// next counts this one as a forerunner. Not beside other threads.
 void bequeath_lineage();
 
 // The text of /proc/self/cgroup.

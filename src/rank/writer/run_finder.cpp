@@ -5,7 +5,6 @@ namespace {
 
 constexpr Duration kFindTime = 3s;
 constexpr Duration kLeastPause = 250ms;
-constexpr Duration kLongestFindPause = 8s;
 
 Duration pause_at(Duration age) { return std::clamp(age / 4, kLeastPause, kLongestFindPause); }
 
@@ -62,7 +61,8 @@ Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration time
   done(
       fail(Code::kInvalid,
            "cannot tell whether the newest run of {} belongs to this launch or to an earlier launch with the "
-           "same address, since its ranks had gone before this machine's were started: {}",
+           "same address, since its ranks had gone before this machine's were started, or both launches are "
+           "running: {}",
            declaration.id.name, kRemedy));
 }
 
