@@ -41,9 +41,5 @@ function(tidepool_test name)
   if(NOT name MATCHES "^(ledger|publish|writer)$")  # Their files use one name for different things.
     tidepool_join_sources(${name}_test)
   endif()
-  set(hang_s 600)
-  if(TIDEPOOL_SANITIZE AND name STREQUAL "upkeep")  # Its model takes minutes there.
-    set(hang_s 2400)
-  endif()
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unit TIMEOUT ${hang_s})
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unit TIMEOUT 600)
 endfunction()

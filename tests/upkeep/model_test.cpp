@@ -156,18 +156,24 @@ class World {
   uint64_t looks_ = 0;
 };
 
-TEST(Model, HoldsWhicheverCallFails) {
-  for (uint64_t seed = 0; seed < 3; ++seed) {
-    for (int64_t calls = 0, left = -1; left < 0 && !HasFailure(); ++calls) {
-      SCOPED_TRACE(fmt::format("seed {}, call {}", seed, calls));
-      World world(seed);
-      world.store.calls_before = calls;
-      world.store.interruption = [](InterruptedStore& store) { store.fails_once = true; };
-      world.live([](World& /*same*/) {});
-      left = world.calls_left;
-    }
+// A seed, and which of the shares of its calls.
+class EachCall : public ::testing::TestWithParam<std::tuple<int, int>> {};
+constexpr int kSharesOfCalls = 4;
+
+TEST_P(EachCall, HoldsWhicheverCallFails) {
+  const auto [seed, share] = GetParam();
+  for (int64_t calls = share, left = -1; left < 0 && !HasFailure(); calls += kSharesOfCalls) {
+    SCOPED_TRACE(calls);
+    World world(seed);
+    world.store.calls_before = calls;
+    world.store.interruption = [](InterruptedStore& store) { store.fails_once = true; };
+    world.live([](World& /*same*/) {});
+    left = world.calls_left;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Model, EachCall,
+                         ::testing::Combine(::testing::Range(0, 3), ::testing::Range(0, kSharesOfCalls)));
 
 TEST(Model, HoldsUnderErrorsCrashesRivalsTornListingsAndLostNotes) {
   for (uint64_t seed = 0; seed < 1500 && !HasFailure(); ++seed) {

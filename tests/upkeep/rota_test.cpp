@@ -26,6 +26,18 @@ TEST(Rota, QuietRunsCostFewVisits) {
   EXPECT_NEAR(visits_in_a_day({.problem = "damage"}, true), 160, 10);
 }
 
+TEST(Rota, ARunThatPublishesAgainAfterAnOutageIsVisitedAtOnce) {
+  Rota rota;
+  rota.add("a", kStart);
+  Instant now = kStart;
+  while (rota.next_due() < now + 60s) {
+    now = rota.next_due();
+    rota.give_back(rota.take().note, {.problem = "the store is full"}, now);
+  }
+  rota.wake("a", std::nullopt, now + 1s);
+  EXPECT_EQ(rota.next_due(), now + 1s);
+}
+
 TEST(Rota, NewsDuringAVisitBringsAnother) {
   Rota rota;
   rota.add("a", kStart);

@@ -29,6 +29,21 @@ def write(pool, name, steps, file=None, static=False, field={}, **rule):
     return tidepool.results(pool.store)[name]
 
 
+def test_a_step_that_waited_for_the_store_has_its_whole_life(make_pool, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        pool, manifest = make_pool(3, "--store", bucket.location), "jet/0/manifests/000000000000"
+        bucket.refuses = lambda key: key == manifest
+        with tidepool.connect(pool.file) as client:
+            with client.open("jet", "0", writer=0, writers=1, expire_after=4).step(0) as step:
+                step.put("u", CELLS)
+        time.sleep(6)
+        began = time.monotonic()
+        bucket.refuses = lambda key: False
+        wait_until(lambda: bucket.objects.get(manifest) == b"", 60, "the step to expire")
+        assert time.monotonic() - began >= 4
+        pool.down()
+
+
 def test_the_last_steps_and_the_static_fields_stay(shared_pool):
     for end in 5, 8, 9:
         run = write(shared_pool, "last", range({5: 0, 8: 5, 9: 8}[end], end), static=True, keep_last=2)

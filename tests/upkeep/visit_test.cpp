@@ -156,6 +156,44 @@ TEST(Visit, TakesNoWindowOfAnotherCopyForItsOwn) {
   EXPECT_EQ(sight_of(run_in(store, {"jet.over2", "1"})), Sight({0, 2}, false));
 }
 
+// The run was backed up after two steps, and had six. The copy is put in its place, and gets `more` others.
+InterruptedStore restored_in_place(const OverTime& wish, const Expiry& rule, StepIndex more) {
+  const Declaration declaration{
+      .id = kJet, .fields = {{.name = "u", .shape = {2, 3, 4}, .over_time = wish}}, .expiry = rule};
+  InterruptedStore store;
+  InterruptedStore copy;
+  testing::RunWriter first(store, declaration);
+  testing::RunWriter second(copy, declaration);
+  for (StepIndex step = 0; step < 6; ++step) first.publish(step, 1);
+  for (StepIndex step = 0; step < 2 + more; ++step) second.publish(step, step < 2 ? 1 : 3);
+  EXPECT_EQ(catch_up(store), "");
+  store.move_folder("jet", "first-attempt");
+  store.files.merge(copy.files);
+  return store;
+}
+
+TEST(Visit, KeepsTheLastStepsOfARunThatWasRestored) {
+  InterruptedStore store = restored_in_place({}, {.after_seconds = 1, .keep_last = 1}, 0);
+  EXPECT_EQ(visit_while_it_moves(store, kJet, {5000, 5000, 3}), "");
+  EXPECT_EQ(sight_of(run_in(store, kJet)), Sight({1}, false));
+}
+
+TEST(Visit, NoticesARestoreAfterWhichTheRunHasGoneOn) {
+  InterruptedStore store = restored_in_place({{2, 0, 0, 8}, true}, {}, 6);
+  EXPECT_THAT(catch_up(store), ::testing::HasSubstr("another copy"));
+  EXPECT_EQ(sight_of(run_in(store, kJet)).first.size(), 8);
+}
+
+TEST(Visit, FollowsARuleThatRelease030HasSetLast) {
+  InterruptedStore store = with_three_steps({}, {});
+  for (const RunRule& rule : {RunRule{{}, 1}, RunRule{{.keep_last = 1}, 2}})
+    ASSERT_TRUE(set_expiry_of_run(store, kJet, rule));
+  EXPECT_EQ(unwrap<Expiry>(FileKind::kExpiry, store.files.at("jet/0/expiry").span()), Expiry{.keep_last = 1});
+  store.files.at("jet/0/expiry") = wrap(FileKind::kExpiry, Expiry());
+  EXPECT_EQ(catch_up(store), "");
+  EXPECT_EQ(sight_of(run_in(store, kJet)), Sight({0, 1, 2}, false));
+}
+
 TEST(Visit, FindsAnEarlierReleasesWindowsUnderTheRunsFormerName) {
   InterruptedStore store = with_three_steps({{3}}, {});
   ASSERT_EQ(catch_up(store), "");

@@ -38,6 +38,7 @@ enum class FileKind : uint8_t {
   kDeed = 42,
   kVerdict = 43,
   kDigestsOfDeleted = 44,
+  kLateDate = 50,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

@@ -27,6 +27,43 @@ Result<> write_rule(Store& store, const std::string& key, const Expiry& expiry) 
   return check_expiry(expiry).and_then([&] { return store.put(key, {wrap(FileKind::kExpiry, expiry)}); });
 }
 
+std::string late_date_key(const RunId& run, StepIndex step) {
+  return fmt::format("{}/{:012}", late_dates_folder(run), step);
+}
+
+// Release 0.3.0 knows only a run's first file, and replaces it. So that is the latest unless it is a copy.
+struct FirstRule : Expiry {
+  std::optional<Expiry> replaced;  // If it is one: the first rule.
+  MSGPACK_DEFINE(after_seconds, keep_last, replaced)
+};
+
+Result<FirstRule> read_first_file(Store& store, const RunId& run) {
+  return store.read_all(rule_key(run, 1)).and_then([](const Buffer& bytes) {
+    return unwrap<FirstRule>(FileKind::kExpiry, bytes.span());
+  });
+}
+
+Result<Expiry> read_latest_rule(Store& store, const RunId& run, uint64_t changes) {
+  return (changes == 1 ? FirstRule() : read_first_file(store, run)).and_then([&](const FirstRule& first) {
+    return read_rule(store, rule_key(run, first.replaced ? changes : 1), std::nullopt);
+  });
+}
+
+// Gives the rule that has become that change.
+Result<Expiry> propose_rule(Store& store, const RunId& run, const RunRule& rule) {
+  const Result<FirstRule> won =
+      first_of(store, rule_key(run, rule.changes), FileKind::kExpiry, FirstRule{rule.expiry});
+  if (!won) return fail(won.error());
+  const Expiry winner = won->replaced.value_or(*won);
+  if (rule.changes == 1 || winner != rule.expiry) return winner;
+  return read_first_file(store, run)
+      .and_then([&](const FirstRule& first) {
+        return store.put(rule_key(run, 1),
+                         {wrap(FileKind::kExpiry, FirstRule{winner, first.replaced.value_or(first)})});
+      })
+      .map([&] { return winner; });
+}
+
 Result<> announce_new_rule(Store& store) { return store.put(kUpkeepChanged, {Buffer(random_name())}); }
 
 // A damaged run hides no other.
@@ -88,6 +125,19 @@ Result<> enlist_if_asked(Store& store, const RunInfo& run) {
   });
 }
 
+std::string late_dates_folder(const RunId& run) { return layout::run_folder(run) + "/late"; }
+
+Result<> note_late_date(Store& store, const RunId& run, StepIndex step, int64_t unix_ms) {
+  return store.put(late_date_key(run, step), {wrap(FileKind::kLateDate, unix_ms)});
+}
+
+Result<int64_t> true_date(Store& store, const RunId& run, StepIndex step, int64_t unix_ms) {
+  const Result<Buffer> bytes = store.read_all(late_date_key(run, step));
+  if (!bytes && bytes.error().code == Code::kNotFound) return unix_ms;
+  return bytes.and_then(
+      [](const Buffer& found) { return unwrap<int64_t>(FileKind::kLateDate, found.span()); });
+}
+
 Result<uint64_t> count_rule_changes(Store& store, const RunId& run) {
   return list_numbered(store, later_rules_folder(run)).and_then([&](const auto& later) -> Result<uint64_t> {
     if (!later.empty()) return later.rbegin()->first;
@@ -97,8 +147,7 @@ Result<uint64_t> count_rule_changes(Store& store, const RunId& run) {
 
 Result<RunRule> expiry_of_run(Store& store, const Declaration& declaration) {
   return count_rule_changes(store, declaration.id).and_then([&](uint64_t changes) {
-    return (changes == 0 ? declaration.expiry
-                         : read_rule(store, rule_key(declaration.id, changes), std::nullopt))
+    return (changes == 0 ? declaration.expiry : read_latest_rule(store, declaration.id, changes))
         .map([&](const Expiry& expiry) {
           return RunRule{expiry, changes};
         });
@@ -109,10 +158,10 @@ Result<Expiry> expiry_of_user(Store& store, const std::string& user) {
   return user.empty() ? Expiry{} : read_rule(store, rule_key(user), Expiry{});
 }
 
-// No file of a rule is replaced, so an order that comes late cannot undo a later one.
+// Each change is created only once, so an order that comes late cannot undo a later one.
 Result<> set_expiry_of_run(Store& store, const RunId& run, const RunRule& rule) {
   return check_expiry(rule.expiry)
-      .and_then([&] { return first_of(store, rule_key(run, rule.changes), FileKind::kExpiry, rule.expiry); })
+      .and_then([&] { return propose_rule(store, run, rule); })
       .and_then([&](const Expiry& first) -> Result<> {
         if (first == rule.expiry) return {};
         return fail(Code::kConflict, "another command has just changed the rule of {}; repeat this one",

@@ -4,7 +4,8 @@
 //   .upkeep/users/USER    the rule for all of a user's runs
 //   .upkeep/changed       has new bytes after each change of a rule
 //   NAME/RUN/expiry       takes the place of the rule in the run's declaration
-//   NAME/RUN/expiries/N   the Nth to do so, from the second on
+//   NAME/RUN/expiries/N   the Nth to do so, from the second on. `expiry` then has a copy, marked as one
+//   NAME/RUN/late/STEP    when a step appeared, if that was long after its manifest was dated
 #pragma once
 
 #include "common/format/declaration.hpp"
@@ -35,7 +36,10 @@ struct UpkeepNote {
   // Those from `expired` to just below `counted` that count among the last steps, in order.
   StepIndex counted = 0;
   std::vector<StepRange> lasting;
-  MSGPACK_DEFINE(run, scanned, windows, has_drops, dropped, expired, ended_unix_ms, counted, lasting)
+  // Of the last step that was scanned, or 0. Copies of a run have one uid, and this tells them apart.
+  uint64_t fingerprint = 0;
+  MSGPACK_DEFINE(run, scanned, windows, has_drops, dropped, expired, ended_unix_ms, counted, lasting,
+                 fingerprint)
 };
 
 // Its name in kUpkeepNotes.
@@ -51,6 +55,12 @@ bool asks_for_upkeep(const Declaration& declaration);
 Result<> enlist_for_upkeep(Store& store, const RunId& run);
 // For a run that has just been declared: the same, if it or its owner's rule asks.
 Result<> enlist_if_asked(Store& store, const RunInfo& run);
+
+// A manifest's bytes can be fixed long before the store takes them.
+std::string late_dates_folder(const RunId& run);
+Result<> note_late_date(Store& store, const RunId& run, StepIndex step, int64_t unix_ms);
+// When the step appeared, if its manifest says `unix_ms`.
+Result<int64_t> true_date(Store& store, const RunId& run, StepIndex step, int64_t unix_ms);
 
 struct RunRule {
   Expiry expiry;

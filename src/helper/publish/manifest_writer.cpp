@@ -3,6 +3,7 @@
 #include "common/format/layout.hpp"
 #include "common/store/results.hpp"
 #include "common/store/run_files.hpp"
+#include "common/store/upkeep_files.hpp"
 #include "helper/ledger/chain.hpp"
 #include "helper/node/tidy.hpp"
 
@@ -14,6 +15,7 @@ constexpr int kMostSweeps = 10;
 constexpr Duration kLongestWrite = 2s;  // That a drain waits for.
 // Agreeing takes six requests, and a create one. With more, a manifest's time would only be further off.
 constexpr StepIndex kMostAgreedAhead = 7;
+constexpr int64_t kMostEarlyDateMs = 3000;
 
 // A pack may be listed before its writer has synced the folder. Tells whether the store agrees first.
 Result<bool> sync_step(RunFolder& store, const StepName& step, bool has_files) {
@@ -40,6 +42,14 @@ Result<EncodedManifest> agree_on_manifest(RunFolder& store, const StepName& step
   const Result<std::optional<Buffer>> agreed = store.agree(key, *mine.bytes);
   if (!agreed) return fail(agreed.error());
   return *agreed && (*agreed)->text() == mine.bytes->text() ? mine : EncodedManifest{*agreed};
+}
+
+// So that a step which waited for the store loses none of its life. A full store must not stop it.
+Result<> correct_date(RunFolder& store, const StepName& step, const Buffer& manifest, int64_t now) {
+  const auto head = unwrap<std::tuple<StepIndex, StepLabel, int64_t>>(FileKind::kManifest, manifest.span());
+  if (!head || now - std::get<2>(*head) <= kMostEarlyDateMs) return {};
+  Result<> noted = note_late_date(store, step.run, step.step, now);
+  return !noted && noted.error().code == Code::kNoSpace ? Result<>() : noted;
 }
 
 // True if this call created it.
@@ -121,7 +131,7 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
   if (!may_date) co_return Outcome::kDroppedOut;
   job.times.mark(StageTimes::kQueue);
   job.manifest->run = step.run.uid;
-  job.manifest->published_unix_ms = node_.date_unix_ms();
+  const int64_t date = job.manifest->published_unix_ms = node_.date_unix_ms();
   procession.pass(Gate::kDated, step.step);
   scope_.spawn(sweep_later(step));  // Even a write that fails may have taken effect.
   const EncodedManifest mine = co_await node_.in_store(Lane::kPublish, encode_draft, job.manifest);
@@ -137,12 +147,24 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
   }
   job.times.mark(StageTimes::kQueue);
   last_write_ = node_.loop.now();
+  const auto keep_date_true = [&]() -> Task<Result<>> {
+    const int64_t now = node_.date_unix_ms();
+    if (!encoded->bytes || (encoded->files && now - date <= kMostEarlyDateMs)) co_return Result<>();
+    co_return co_await node_.in_store(Lane::kControl, in_folder_of(step.run, correct_date), step,
+                                      *encoded->bytes, now);
+  };
+  Result<> dated;
+  if (!encoded->files) dated = co_await keep_date_true();  // An attempt before an outage may have dated it.
+  if (!dated) co_return fail(dated.error());
   // Not behind the work for later steps, which all wait for this.
   const Result<bool> created =
       co_await node_.in_store(Lane::kControl, in_folder_of(step.run, create_manifest), step, encoded->bytes);
   if (!created) co_return fail(created.error());
   job.times.mark(StageTimes::kManifest);
-  if (*created) procession.pass(Gate::kVisible, step.step);
+  if (*created) {
+    procession.pass(Gate::kVisible, step.step);
+    std::ignore = co_await keep_date_true();  // The create may have hung.
+  }
   const Result<> tidy = co_await node_.in_store(Lane::kPublish, in_folder_of(step.run, tidy_after_create),
                                                 step, *encoded, *created);
   if (!tidy) co_return fail(tidy.error());

@@ -68,9 +68,14 @@ void Dean::on_directory() {
 }
 
 Task<> Dean::watch_store() {
-  for (;; co_await took_office_.until(is_dean() ? node_.loop.now() + kRulePoll : Instant::max())) {
+  for (bool worked = true;;
+       co_await took_office_.until(is_dean() ? node_.loop.now() + kRulePoll : Instant::max())) {
     if (!is_dean()) continue;
     const bool works = co_await read_notes();
+    if (!std::exchange(worked, works) && works) {
+      rota_.wake_all(node_.loop.now());
+      changed_.ring();
+    }
     store_works_until_ = node_.loop.now() + (works ? kRulePoll + kPatience : 0s);
   }
 }

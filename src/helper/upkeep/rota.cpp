@@ -24,8 +24,10 @@ void Rota::wake(const std::string& note, std::optional<RunId> run, Instant now) 
   Entry& entry = entries_.at(note);
   if (run) entry.run = std::move(run);
   entry.is_woken = true;
-  // A window that cannot be computed is not tried anew for every step.
-  if (entry.due && entry.failures == 0) set_due(note, entry, std::min(*entry.due, now));
+  // A window that cannot be computed is not tried anew for every step. But whatever has stopped both its
+  // visits and its steps has passed.
+  const bool has_resumed = std::exchange(entry.failures_since_news, 0) > 1;
+  if (entry.due && (entry.failures == 0 || has_resumed)) set_due(note, entry, std::min(*entry.due, now));
 }
 
 void Rota::wake_all(Instant now) {
@@ -53,6 +55,7 @@ void Rota::give_back(const std::string& note, const VisitReport& report, Instant
   if (!report.run.empty()) entry.name = report.run;
   entry.problem = report.problem;
   entry.failures = report.problem.empty() ? 0 : entry.failures + 1;
+  entry.failures_since_news = std::min(entry.failures, entry.failures_since_news + 1);
   const bool is_busy = entry.failures == 0 && (report.has_moved || entry.is_woken);
   entry.rest = is_busy || entry.failures == 1 ? kShortestRest
                                               : std::clamp(entry.rest * 3 / 2, kShortestRest, kLongestRest);

@@ -36,6 +36,7 @@ class Rota {
     Instant not_before;
     Duration rest{0};
     uint32_t failures = 0;
+    uint32_t failures_since_news = 0;
     bool is_woken = false;
     std::string name;  // The run's, for messages.
     std::string problem;

@@ -55,6 +55,13 @@ std::vector<OwnField> fields_in(const Step& step) {
   return fields;
 }
 
+Result<std::optional<uint64_t>> fingerprint_of(Store& store, const RunId& run, StepIndex step) {
+  const Result<Buffer> head = store.read(layout::manifest(run, step), 0, kEnvelopeHeaderBytes);
+  if (!head && head.error().code == Code::kNotFound) return std::nullopt;
+  return head.map(
+      [](const Buffer& bytes) { return std::optional(bytes.empty() ? 0 : checksum(bytes.span())); });
+}
+
 Result<StepIndex> find_published(Store& store, const RunId& run, StepIndex known) {
   if (known == 0) return count_published(store, run);
   bool overshot = false;

@@ -34,6 +34,9 @@ struct OwnField {
 // Every field of the step, on every level.
 std::vector<OwnField> fields_in(const Step& step);
 
+// Of the step's manifest. 0 if the step is deleted, and nothing if it is not published.
+Result<std::optional<uint64_t>> fingerprint_of(Store& store, const RunId& run, StepIndex step);
+
 // How many steps are published, if `known` are for certain.
 Result<StepIndex> find_published(Store& store, const RunId& run, StepIndex known);
 

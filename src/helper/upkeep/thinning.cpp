@@ -78,15 +78,24 @@ class Thinner {
     return later >= wanted;
   }
 
+  [[nodiscard]] std::optional<int64_t> due_time(StepIndex index, int64_t date) const {
+    std::optional<int64_t> due;
+    for (const Expiry& rule : facts_.rules) {
+      if (rule.is_set() && has_later_steps(index, rule.keep_last)) lower(due, expires_at(rule, date));
+    }
+    return due;
+  }
+
   bool expire(StepIndex index, const StepFacts& step) {
     if (step.content == Content::kGone) {
       if (note_.expired == index) ++note_.expired;
       return true;
     }
-    std::optional<int64_t> due;
-    for (const Expiry& rule : facts_.rules) {
-      if (rule.is_set() && has_later_steps(index, rule.keep_last))
-        lower(due, expires_at(rule, step.published_unix_ms));
+    std::optional<int64_t> due = due_time(index, step.published_unix_ms);
+    if (due && *due > INT64_MIN && *due <= facts_.now.earliest_unix_ms) {
+      const std::optional<int64_t> date = facts_.true_date(index, step.published_unix_ms);
+      if (!date) return false;
+      due = due_time(index, *date);
     }
     if (!due) {  // The count of the last steps may be what waits.
       thinning_.is_held = drops_ && note_.counted < note_.scanned && !thinning_.has_more;

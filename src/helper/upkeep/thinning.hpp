@@ -37,6 +37,8 @@ struct RunFacts {
   Rules rules;
   TimeOfDay now;
   std::function<std::optional<StepFacts>(StepIndex)> step;  // Nothing unless all of it could be read.
+  // When the step appeared, given its manifest's date. Nothing if that could not be read.
+  std::function<std::optional<int64_t>(StepIndex, int64_t)> true_date;
 };
 
 struct Thinning {

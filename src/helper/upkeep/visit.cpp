@@ -8,7 +8,14 @@ namespace tp::upkeep {
 
 void Visit::begin() {
   if (!went_well(open_run()) || !run_) return;
+  if (!went_well(check_note())) return run_.reset();
+  const StepIndex scanned = note_.scanned;
   went_well(scan());
+  if (note_.scanned > scanned) {
+    const auto last = fingerprint_of(run_->store(), run_->id(), note_.scanned - 1);
+    if (!went_well(last)) return run_.reset();
+    note_.fingerprint = last->value_or(0);
+  }
   Result<WindowsHomes> homes = read_windows_homes(run_->store(), run_->id());
   if (!went_well(homes)) return run_.reset();
   // The steps that asked for them may all be gone.
@@ -32,6 +39,14 @@ Result<> Visit::open_run() {
   Result<RunInfo> info = read_run_info(store_, note_.run);
   if (!info && info.error().code == Code::kNotFound) return let_go();
   return info.map([&](const RunInfo& found) { run_ = borrow_run(store_, found); });
+}
+
+// The note is outside the run's folder, which may have been replaced by a copy with other steps.
+Result<> Visit::check_note() {
+  if (note_.scanned == 0) return {};
+  return fingerprint_of(run_->store(), run_->id(), note_.scanned - 1).map([&](std::optional<uint64_t> last) {
+    if (!last || (*last != 0 && note_.fingerprint != 0 && *last != note_.fingerprint)) note_ = {note_.run};
+  });
 }
 
 // Its folder has all that a later note needs. If it has only been renamed, it gets that at once.
@@ -203,7 +218,11 @@ Thinning Visit::decide(const Rules& rules, const TimeOfDay& now) {
     if (went_well(facts)) entry->second = *facts;
     return entry->second;
   };
-  return decide_thinning(note_, {rules, now, look_at});
+  const auto date_of = [&](StepIndex index, int64_t of_manifest) {
+    const Result<int64_t> date = true_date(run_->store(), run_->id(), index, of_manifest);
+    return went_well(date) ? std::optional(*date) : std::nullopt;
+  };
+  return decide_thinning(note_, {rules, now, look_at, date_of});
 }
 
 // False if the next visit must look again.

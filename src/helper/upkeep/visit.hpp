@@ -46,6 +46,7 @@ class Visit {
     return outcome.has_value();
   }
   Result<> open_run();
+  Result<> check_note();
   Result<> let_go();
   Result<> scan();
   Result<> scan_whole_steps(StepIndex published);

@@ -4,6 +4,7 @@
 #include "common/store/ballast.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/step_digests.hpp"
+#include "common/store/upkeep_files.hpp"
 #include "common/store/window_receipts.hpp"
 #include "results/reader/published.hpp"
 
@@ -170,6 +171,7 @@ Result<std::vector<std::string>> folders_of_remains(const Run& run) {
   return receipt_folders(run.store(), run.id()).map([&](std::vector<std::string>&& folders) {
     if (run.declaration().writers > 0) folders.push_back(layout::attribute_folder(run.id()));
     folders.push_back(layout::digest_folder(run.id()));
+    folders.push_back(late_dates_folder(run.id()));
     return std::move(folders);
   });
 }
