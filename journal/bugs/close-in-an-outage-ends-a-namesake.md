@@ -9,6 +9,8 @@ so its step can never be completed.
 **Cause,** from reading the code. While `identify_run` fails, `OperatorDesk::close` closes the pool's newest run of the name. The command's retry then closes the right one too.
 It is what is left of [an earlier bug](close-ended-a-namesake.md).
 
-**Not fixed.**
+**Fix.** `close` waits until the store has named the run, and then asks the command whether it still waits.
 
-**Test.** `test_close_spares_an_archived_namesake_while_the_store_is_down` in `tests/open_bugs/test_moved_runs.py` is expected to fail.
+**Test.** `test_close_spares_an_archived_namesake_while_the_store_is_down` in `tests/cli/test_swapped_runs.py`.
+
+**Cost.** A run that is closed during an outage takes blocks until the store is back.

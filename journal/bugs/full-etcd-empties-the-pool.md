@@ -8,6 +8,8 @@ connection gets BUSY, also for a live run. With etcd simply dead it would work.
 **Cause.** `helper/etcd/lease_holder.cpp` can get no new lease. The directory takes a missing lease for silence, although the helper answers
 and etcd is known to refuse writes.
 
-**Not fixed.** No fix has been tried.
+**Fix.** A helper that has lost its own lease, and sees too few that have one, gives senders the silent helpers too. Connections that had a view already kept it then.
 
-**Test.** `test_new_connections_send_after_a_full_etcd_has_let_the_leases_lapse` in `tests/open_bugs/test_one_fault.py` is expected to fail.
+**Test.** `test_new_connections_send_after_a_full_etcd_has_let_the_leases_lapse` in `tests/faults/test_recovery.py`.
+
+**Cost.** Such a view may name dead helpers, as any stale one does.

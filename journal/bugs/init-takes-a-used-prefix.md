@@ -7,6 +7,8 @@ message names the prefix.
 
 **Cause.** By reading: neither `init` nor a joining helper checks whose the prefix is.
 
-**Not fixed.** No fix has been tried.
+**Fix.** `init` refuses a prefix under which helpers run. A helper stays out while those that have leases refuse its key, and logs why. The prefix of a stopped pool can be used again, since that is how a key is changed.
 
-**Test.** `test_a_second_pool_stays_out_of_a_prefix_of_etcd_that_is_in_use` in `tests/open_bugs/test_setting_up.py` is expected to fail.
+**Test.** `test_a_second_pool_stays_out_of_a_prefix_of_etcd_that_is_in_use` in `tests/cli/test_pool_identity.py`, and the next.
+
+**Cost.** None.

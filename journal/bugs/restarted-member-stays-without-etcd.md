@@ -8,6 +8,8 @@ After a second member's crash the run is BUSY until etcd is back.
 **Cause.** By reading: `helper/core/fellow_watch.cpp` takes a member for gone only after two closed links in a row, and the new process
 resets that count.
 
-**Not fixed.** No fix has been tried.
+**Fix.** On each new link a member asks which incarnation is there.
 
-**Test.** `test_a_member_that_restarts_while_etcd_is_down_is_replaced` in `tests/open_bugs/test_recovery.py` is expected to fail.
+**Test.** `test_a_member_that_restarts_while_etcd_is_down_is_replaced` in `tests/faults/test_recovery.py`.
+
+**Cost.** One message for each link between members.

@@ -8,7 +8,8 @@ are listed again with a ledger that cannot be read. The pool is unhealthy for go
 **Cause.** By reading: a holder that was no member posts the epoch that it last knew (`helper/core/duties.cpp`). `helper/ledger/look_up.cpp`
 keeps a removed run while any member's process lives, without asking whether it has a copy.
 
-**Not fixed.** No fix has been tried.
+**Fix.** The members of a removed run are always asked. If more of them lack it than the ledger bears, it leaves the pool. One that has votes keeps them.
 
-**Test.** `test_runs_that_finished_and_were_archived_while_etcd_was_down_do_not_return` in `tests/open_bugs/test_recovery.py` is expected to
-fail.
+**Test.** `test_runs_that_finished_and_were_archived_while_etcd_was_down_do_not_return` in `tests/faults/test_recovery.py`.
+
+**Cost.** None.

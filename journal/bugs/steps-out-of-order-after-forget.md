@@ -9,6 +9,8 @@ program 50 and 60. The run is published as 10, 50, 60, 40, `status` is healthy, 
 `helper/core/seat_desk.cpp` gives the next program the first empty place, and the assembler does not compare a step's number with the last
 one's.
 
-**Not fixed.** No fix has been tried.
+**Fix.** Once a quorum of a run's members has been forgotten, the helper that commits an ending first reads the seat's previous one. If that is missing, or has no lower number, the writer gets `Conflict`. A check in the assembler would have come after the acknowledgement.
 
-**Test.** `test_whole_steps_stay_in_order_after_forget_has_left_a_gap` in `tests/open_bugs/test_recovery.py` is expected to fail.
+**Test.** `test_whole_steps_stay_in_order_after_forget_has_left_a_gap` in `tests/faults/test_recovery.py`.
+
+**Cost.** One more round to the members for each ending of such a run.

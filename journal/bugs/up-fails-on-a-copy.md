@@ -6,6 +6,6 @@
 
 **Cause.** By reading: the copy's etcd still lists the first pool's helpers, which answer the check of the store.
 
-**Not fixed.** No fix has been tried.
+**Fix.** A helper [parts from fellows that have another etcd](copy-voted-in-the-first-pools-ledger.md), whatever their store.
 
-**Test.** `test_a_copy_of_a_running_pool_starts_with_its_own_store` in `tests/open_bugs/test_setting_up.py` is expected to fail.
+**Test.** `test_a_copy_of_a_running_pool_starts_with_its_own_store` in `tests/cli/test_pool_identity.py`.

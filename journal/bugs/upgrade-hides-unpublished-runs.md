@@ -8,7 +8,8 @@ and says Healthy. Only `status --simulation NAME` shows it.
 **Cause.** By reading: listings go by notes that, for a run that an earlier release parked, only `migrate` writes
 (`helper/ledger/left_runs.cpp`).
 
-**Not fixed.** No fix has been tried.
+**Fix.** The oldest helper writes the notes for the runs that the earlier release left in etcd.
 
-**Test.** `test_status_lists_the_unpublished_runs_of_a_stopped_pool_that_was_upgraded` in `tests/open_bugs/test_recovery.py` is expected to
-fail.
+**Test.** `test_status_lists_the_unpublished_runs_of_a_stopped_pool_that_was_upgraded` in `tests/faults/test_recovery.py`.
+
+**Cost.** A few reads for each such run, whenever another helper becomes the oldest.

@@ -12,9 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import tidepool
-from support.build import run_tidepool
+from support.build import run_program, run_tidepool
 from support.cluster import Cluster
-from support.processes import pids_working_in, wait_until
+from support.processes import free_port, is_stopped, pids_working_in, wait_until
 from support.small_run import EDGE, assert_published, field_at, open_run, save
 
 SEEDS = ("s1", "s2", "s3")
@@ -174,11 +174,6 @@ def test_a_copy_saves_no_block_while_the_copies_of_the_members_are_starting(make
     assert_published(tmp_path / "store", [0, 1])
 
 
-class SavedElsewhere(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=SavedElsewhere, reason="the first pool's helpers seem to be active")
 def test_a_copy_passes_no_block_to_the_first_pool_while_the_copied_leases_last(tmp_path):
     with (contextlib.closing(Cluster(tmp_path / "first")) as first,
           contextlib.closing(Cluster(tmp_path / "second", copy_of=first)) as second):
@@ -190,8 +185,7 @@ def test_a_copy_passes_no_block_to_the_first_pool_while_the_copied_leases_last(t
                 second.etcd.call("kv/put", {"key": row["key"], "value": row["value"]})
         second.start("s2")
         rival = open_run(second.file, run="r")
-        if any(send_other_values(rival, 1) == tidepool.Outcome.SAVED for _ in range(20)):
-            raise SavedElsewhere
+        assert tidepool.Outcome.SAVED not in [send_other_values(rival, 1) for _ in range(20)]
 
 
 def test_a_pool_on_a_copy_of_etcd_saves_no_block(tmp_path):
@@ -255,3 +249,34 @@ def test_a_damaged_run_stays_listed(make_pool, file):
     max((pool.store / "jet" / "r").glob(file)).write_bytes(b"damaged")
     assert names(pool) == ["jet"]
     assert "Healthy" not in pool.run("status").stdout
+
+
+def test_a_second_pool_stays_out_of_a_prefix_of_etcd_that_is_in_use(cluster, make_pool):
+    second, address = make_pool(0), f"127.0.0.1:{free_port()}"
+    made = second.run("init", "--etcd", cluster.etcd.url, "--store", second.store, "--seeds", address,
+                      "--etcd-prefix", cluster.settings()["etcd"]["prefix"], check=False)
+    assert made.returncode != 0, "`init` has taken the prefix of a running pool"
+    assert "prefix" in made.stderr
+
+
+def test_nor_do_its_helpers_join_if_both_were_made_before_either_ran(cluster, tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "second", store=cluster.store)) as second:
+        text = second.file.read_text().replace(second.etcd.url, cluster.etcd.url)
+        second.file.write_text(text.replace(*(one.settings()["etcd"]["prefix"] for one in (second, cluster))))
+        second.spawn("other")
+        wait_until(lambda: "prefix" in (second.dir / "other.log").read_text(), what="the cause to be logged")
+        time.sleep(1)
+        assert {helper["id"] for helper in cluster.status()["helpers"]} == set(SEEDS)
+
+
+def test_a_copy_of_a_running_pool_starts_with_its_own_store(make_pool):
+    first, copy = make_pool(), make_pool(0)
+    pids = first.pids()
+    for pid in pids:  # As a snapshot of the file system would see it.
+        os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all(map(is_stopped, pids)), what="the pool to pause")
+    run_program("cp", "-a", first.dir, copy.dir)
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    started = copy.run("up", "--timeout", 15, check=False)
+    assert started.returncode == 0, started.stderr

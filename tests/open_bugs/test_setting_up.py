@@ -9,7 +9,7 @@ import tomllib
 from open_bugs.expecting import expect, expect_soon, open_bug
 from support import slurm
 from support.build import ROOT, run_program, run_tidepool
-from support.processes import free_port, is_stopped, wait_until
+from support.processes import wait_until
 
 HELPER_JOB = ROOT / "examples/slurm/helper.sh"
 
@@ -48,29 +48,6 @@ def test_up_starts_without_a_plugin_folder_that_has_gone_or_names_it(make_pool, 
     pool.kill()
     done = pool.run("up", check=False)
     expect(done.returncode == 0 or str(plugins) in done.stderr, done.stderr)
-
-
-@open_bug("nothing checks whose the prefix is")
-def test_a_second_pool_stays_out_of_a_prefix_of_etcd_that_is_in_use(cluster, make_pool):
-    second, address = make_pool(0), f"127.0.0.1:{free_port()}"
-    made = second.run("init", "--etcd", cluster.etcd.url, "--store", second.store, "--seeds", address,
-                      "--etcd-prefix", cluster.settings()["etcd"]["prefix"], check=False)
-    expect(made.returncode != 0, "`init` has taken the prefix of a running pool")
-    assert "prefix" in made.stderr
-
-
-@open_bug("the copy's etcd lists the first pool's helpers, which have another store")
-def test_a_copy_of_a_running_pool_starts_with_its_own_store(make_pool):
-    first, copy = make_pool(), make_pool(0)
-    pids = first.pids()
-    for pid in pids:  # As a snapshot of the file system would see it.
-        os.kill(pid, signal.SIGSTOP)
-    wait_until(lambda: all(map(is_stopped, pids)), what="the pool to pause")
-    run_program("cp", "-a", first.dir, copy.dir)
-    for pid in pids:
-        os.kill(pid, signal.SIGCONT)
-    started = copy.run("up", "--timeout", 15, check=False)
-    expect(started.returncode == 0, started.stderr)
 
 
 @open_bug("PerAxis is no aggregate")

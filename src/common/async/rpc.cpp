@@ -47,11 +47,29 @@ void Rpc::close(LinkId link) {
 
 void Rpc::call_raw(LinkId link, uint16_t type, std::string head, CallOptions options, Done done) {
   const CallKey key{link, ++last_call_};
-  Pending& pending = pending_[key] = {options.patience, std::move(options.on_progress), std::move(done)};
+  Pending& pending = pending_[key] = {options.patience, std::move(options.on_progress),
+                                      std::move(options.is_awaited), std::move(done)};
   if (!is_open(link)) return fail_calls(link, {Code::kUnavailable, "the connection is closed"});
   arm(key, pending);
   network_.send(link, {static_cast<uint8_t>(FrameKind::kRequest), type, key.second, Buffer(std::move(head)),
                        std::move(options.payload)});
+}
+
+void Rpc::ask_if_awaited(const Caller& caller, Duration patience, std::function<void(bool)> done) {
+  const CallKey key{caller.link_, ++last_call_};
+  const auto take = [done = std::move(done)](const Result<Buffer>& head) {
+    done(head && deserialize<bool>(head->span()).value_or(false));
+  };
+  arm(key, pending_[key] = {.patience = patience, .done = take});
+  network_.send(
+      key.first,
+      {static_cast<uint8_t>(FrameKind::kIsAwaited), 0, key.second, Buffer(serialize(caller.call_)), {}});
+}
+
+void Rpc::tell_if_awaited(const Frame& question, const Caller& asker) {
+  const auto pending = pending_.find({asker.link_, deserialize<uint64_t>(question.head.span()).value_or(0)});
+  if (pending == pending_.end() || !pending->second.is_awaited) return asker.reply(pending != pending_.end());
+  pending->second.is_awaited([asker](bool is_awaited) { asker.reply(is_awaited); });
 }
 
 void Rpc::arm(CallKey key, Pending& pending, int extensions) {
@@ -106,6 +124,8 @@ void Rpc::on_frame(LinkId link, const Principal& peer, Frame frame) {
       return finish(key, total_size(frame.payload) == 0 ? frame.head : join(frame.payload));
     case FrameKind::kError:
       return finish(key, fail(decode_error(frame.head.span())));
+    case FrameKind::kIsAwaited:
+      return tell_if_awaited(frame, Caller(network_, link, frame.call, peer, nullptr));
     case FrameKind::kProgress: {
       const auto pending = pending_.find(key);
       const Result<uint64_t> progress = deserialize<uint64_t>(frame.head.span());

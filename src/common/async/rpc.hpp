@@ -13,7 +13,7 @@
 
 namespace tp {
 
-enum class FrameKind : uint8_t { kRequest = 0, kReply = 1, kError = 2, kProgress = 3 };
+enum class FrameKind : uint8_t { kRequest = 0, kReply = 1, kError = 2, kProgress = 3, kIsAwaited = 4 };
 
 struct NoReply {
   MSGPACK_DEFINE()
@@ -53,6 +53,7 @@ class Caller {
   [[nodiscard]] const Principal& principal() const { return principal_; }
 
  private:
+  friend class Rpc;
   void send(FrameKind kind, std::string head, Buffers payload = {}) const;
   Network* network_;
   LinkId link_;
@@ -67,6 +68,8 @@ struct CallOptions {
   Duration patience = 1s;
   Buffers payload;
   std::function<void(uint64_t)> on_progress;
+  // Gives the answer to ask_if_awaited(). Without it, a call is awaited until it ends.
+  std::function<void(std::function<void(bool)>)> is_awaited;
 };
 
 enum class Access : uint8_t { kAnyKey, kPoolKey };
@@ -115,6 +118,10 @@ class Rpc final : private Network::Handler {
     return answer;
   }
 
+  // A request may be of any age, since a link or a process can stand still. So before an act that must not be
+  // repeated later, this asks whether its caller still waits. `done` is as in call().
+  void ask_if_awaited(const Caller& caller, Duration patience, std::function<void(bool)> done);
+
   template <class Message>
   void tell(LinkId link, const Message& message, Buffers payload = {}) {
     network_.send(link, {static_cast<uint8_t>(FrameKind::kRequest), Message::kType, 0,
@@ -146,6 +153,7 @@ class Rpc final : private Network::Handler {
   struct Pending {
     Duration patience;
     std::function<void(uint64_t)> on_progress;
+    std::function<void(std::function<void(bool)>)> is_awaited;
     Done done;
     Loop::TimerId timer = 0;
   };
@@ -159,6 +167,7 @@ class Rpc final : private Network::Handler {
   void finish(CallKey key, const Result<Buffer>& result);
   void fail_calls(LinkId link, const Error& why);
   void dispatch(LinkId link, const Principal& peer, const Frame& frame);
+  void tell_if_awaited(const Frame& question, const Caller& asker);
   void on_frame(LinkId link, const Principal& peer, Frame frame) override;
   void on_closed(LinkId link, const Error& why) override;
 

@@ -47,7 +47,10 @@ Result<> run(const Options& options) {
   const Result<PoolFile> pool = complete(options.pool);
   if (!pool) return fail(pool.error());
   if (!options.offline) {
-    if (Result<> usable = check_etcd(*pool).and_then([&] { return check_store(*pool, StoreAge::kMayBeNew); });
+    if (Result<> usable =
+            check_etcd(*pool).and_then([&] { return check_prefix_is_free(*pool); }).and_then([&] {
+              return check_store(*pool, StoreAge::kMayBeNew);
+            });
         !usable)
       return usable;
   }

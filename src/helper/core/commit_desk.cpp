@@ -1,7 +1,9 @@
 #include "helper/core/commit_desk.hpp"
 
+#include "common/async/side_by_side.hpp"
 #include "common/protocol/tuning.hpp"
 #include "helper/hold/vouching.hpp"
+#include "helper/ledger/judging.hpp"
 #include "helper/publish/recall.hpp"
 
 namespace tp {
@@ -66,11 +68,25 @@ Task<Decisions> CommitDesk::propose(RunRef run, const StepName& step, const std:
   };
   std::vector<Proposal> voted;
   std::ranges::copy_if(proposals, std::back_inserter(voted), has_register);
+  std::map<Slot, Error> refusals;
+  const auto check_turn = [&](size_t index) -> Task<> {
+    if (!voted[index].is_committed) co_return;
+    const RecordKey ending{voted[index].slot, *voted[index].own};
+    const Result<> fits = co_await seat_desk_.check_turn(run, step.step, ending);
+    if (!fits)
+      refusals[ending.slot] = {fits.error().permanent() ? fits.error().code : Code::kTimeout,
+                               fits.error().message};
+  };
+  if (run->declaration.writers > 0 && has_lost_votes(run->ledger))
+    co_await side_by_side(node_.loop, voted.size(), voted.size(), check_turn);
+  std::erase_if(voted, [&](const Proposal& one) { return refusals.contains(one.slot); });
   Decisions of_ledger = co_await proposer_.propose(step, std::move(voted), deadline);
   Decisions decisions;
   decisions.reserve(proposals.size());
   for (auto next = of_ledger.begin(); const Proposal& proposal : proposals) {
-    if (has_register(proposal)) {
+    if (refusals.contains(proposal.slot)) {
+      decisions.emplace_back(fail(refusals.at(proposal.slot)));
+    } else if (has_register(proposal)) {
       decisions.push_back(std::move(*next++));
     } else if (proposal.own) {
       decisions.emplace_back(Decision{Decision::Kind::kChosen, Signer::binding_of_part(*proposal.own)});

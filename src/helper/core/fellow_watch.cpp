@@ -4,7 +4,8 @@ namespace tp {
 namespace {
 
 constexpr Duration kFellowInterval = 250ms;
-constexpr int kClosuresOfTheGone = 2;  // The link that was open, and then a new one.
+constexpr Duration kLongestStart = 60s;  // A process listens before it answers.
+constexpr int kClosuresOfTheGone = 2;    // The link that was open, and then a new one.
 
 }  // namespace
 
@@ -15,6 +16,9 @@ FellowWatch::FellowWatch(Node& node, std::function<void()> on_gone)
       if (const RunRef run = node_.directory.run(id)) add_fellows_of(*run);
     }
     directory_changed_.ring();
+  });
+  node_.rpc.serve<WhoIsThere>(Access::kPoolKey, [this](WhoIsThere /*question*/, const Caller& caller) {
+    caller.reply(node_.self.incarnation);
   });
   scope_.spawn(watch());
 }
@@ -50,12 +54,16 @@ void FellowWatch::look_at(const HelperEntry& helper, Fellow& fellow) {
     fellow = {};
     return;
   }
-  // A link to a helper that has since joined at its address says nothing of this one.
-  const bool is_replaced = std::ranges::any_of(node_.directory.ring(), [&](const HelperEntry* other) {
-    return other->modified > helper.modified && other->identity.address == helper.identity.address;
-  });
-  const bool closed = is_replaced || (fellow.link != 0 && !node_.rpc.is_open(fellow.link));
-  fellow = {node_.peers.link(helper.identity.address), closed ? fellow.closures + 1 : 0};
+  const bool closed = fellow.is_replaced || (fellow.link != 0 && !node_.rpc.is_open(fellow.link));
+  fellow.closures = closed ? fellow.closures + 1 : 0;
+  if (const LinkId link = node_.peers.link(helper.identity.address);
+      std::exchange(fellow.link, link) != link) {
+    const auto note = [this, expected = helper.identity.incarnation](const Result<Incarnation>& found) {
+      if (found && *found != expected && fellows_.contains(expected))
+        fellows_.at(expected).is_replaced = true;
+    };
+    node_.rpc.call(link, WhoIsThere(), {.patience = kLongestStart}, note);
+  }
   if (fellow.closures == kClosuresOfTheGone) on_gone_();
 }
 

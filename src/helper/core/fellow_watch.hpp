@@ -1,11 +1,17 @@
 // Notices that a fellow ledger member's process has ended, seconds before its lease says so. Until that
-// member is replaced, one more fault stops the ledger. It sends nothing: a dead process closes its links and
-// refuses new ones. A paused or cut-off member does neither, and is left to its lease.
+// member is replaced, one more fault stops the ledger. A dead process closes its links, and then refuses new
+// ones or another answers in its place. A paused or cut-off member does neither, and is left to its lease.
 #pragma once
 
 #include "helper/node/node.hpp"
 
 namespace tp {
+
+struct WhoIsThere {
+  static constexpr uint16_t kType = 103;
+  using Reply = Incarnation;
+  MSGPACK_DEFINE()
+};
 
 class FellowWatch {
  public:
@@ -19,6 +25,7 @@ class FellowWatch {
   struct Fellow {
     LinkId link = 0;
     int closures = 0;  // Of links in a row.
+    bool is_replaced = false;
   };
 
   Task<> watch();

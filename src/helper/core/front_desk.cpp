@@ -38,6 +38,23 @@ Result<> check_domains(const Directory& directory) {
       failures, domains_to_bear(failures), domains.size());
 }
 
+// An etcd that is out of space gives no leases. A helper that has lost its own can tell nothing from that.
+View view_for_senders(const Node& node) {
+  View view = node.directory.view();
+  const auto is_silent = [&](const HelperEntry& entry) {
+    return node.directory.state_of(entry) == HelperState::kSilent;
+  };
+  const HelperEntry* own = node.directory.helper(node.self.incarnation);
+  if (own == nullptr || !is_silent(*own) || view.helpers.size() > view.failures) return view;
+  for (const auto& [id, entry] : node.directory.helpers()) {
+    const Identity& helper = entry.identity;
+    if (is_silent(entry) && entry.state == HelperState::kActive)
+      view.helpers.push_back(
+          view_entry(helper.address, helper.domain, static_cast<uint64_t>(helper.incarnation)));
+  }
+  return view;
+}
+
 }  // namespace
 
 FrontDesk::FrontDesk(Node& node, Opener& opener) : node_(node), opener_(opener) {
@@ -45,7 +62,7 @@ FrontDesk::FrontDesk(Node& node, Opener& opener) : node_(node), opener_(opener) 
     if (!node_.directory.loaded())
       return caller.refuse({Code::kUnavailable, "the helper has not reached etcd yet"});
     node_.count("views_sent");
-    caller.reply(node_.directory.view());
+    caller.reply(view_for_senders(node_));
   });
   node_.rpc.serve<Open>(Access::kAnyKey, [this](Open request, const Caller& caller) {
     scope_.spawn(answer_open(std::move(request), caller));
@@ -55,7 +72,7 @@ FrontDesk::FrontDesk(Node& node, Opener& opener) : node_(node), opener_(opener) 
 Task<> FrontDesk::answer_open(Open request, Caller caller) {
   const auto view = [&] {
     const bool has_it = request.is_view_fresh || request.view == node_.directory.view_version();
-    return has_it ? View() : node_.directory.view();
+    return has_it ? View() : view_for_senders(node_);
   };
   Result<Declaration> normalized = normalize(std::move(request.declaration));
   if (!normalized) co_return caller.refuse(normalized.error());

@@ -80,14 +80,25 @@ void Keeper::close(const RunId& run) {
   review_soon(run);
 }
 
+// A member that has nothing of its ledger cannot free it by staying, if that takes `forget` anyway.
+bool Keeper::is_of_no_use(const Member& copy) const {
+  const auto stuck = awaiting_operator_.find(copy.run());
+  return stuck != awaiting_operator_.end() && stuck->second == copy.config() &&
+         copy.standing() == Standing::kWiped && !copy.life().accepted && !copy.life().is_over();
+}
+
 const char* Keeper::drain_obstacle() const {
   Copies needed = members_.all();
-  std::erase_if(needed, [this](auto& copy) { return may_leave_behind(node_, *copy, options_.id_is_drawn); });
+  std::erase_if(needed, [this](auto& copy) {
+    return is_of_no_use(*copy) || may_leave_behind(node_, *copy, options_.id_is_drawn);
+  });
   if (std::ranges::any_of(needed, [this](const auto& copy) { return awaits_silent_fellow(node_, *copy); })) {
     return "neither the store nor a silent helper has heard that a ledger has moved; bring either back, or "
            "declare the helper lost with `tidepool forget`";
   }
   const bool has_a_part = std::ranges::any_of(node_.directory.runs(), [this](const auto& item) {
+    if (std::ranges::any_of(members_.of_run(item.first), [this](auto& copy) { return is_of_no_use(*copy); }))
+      return false;
     return item.second->ledger.position_of(node_.self.id) || duty(item.first, Chore::kPost);
   });
   return has_a_part || !needed.empty() ? "it has ledgers to hand over" : nullptr;
@@ -129,6 +140,7 @@ void Keeper::review(const RunId& id) {
   }
   const RunRef run = node_.directory.run(id);
   if (!run) in_doubt_.erase(id);
+  if (!run) awaiting_operator_.erase(id);
   if (const auto wish = wishes_.find(id); wish != wishes_.end() && run && !run->ledger.parked())
     wish->second.resume_until = {};
   update_publisher(id);
@@ -286,9 +298,10 @@ Task<Result<>> Keeper::hand_over(RunRef run, Duty duty, Tending& tending) {
       node_.loop.now() < tending.first_due + kChoosyTime)
     targets.ballast = ballast_for(*member);
   if (targets.ballast > 0) targets.patience = kTargetPatience;
-  const auto flush = [this](RunRef parked, const MergedLedger& ledger, bool is_away) {
+  const auto flush = [this, &tending](RunRef parked, MergedLedger& ledger, bool is_away) {
     if (is_away) return flush_aside(publishing_.assembler.flusher(), std::move(parked), ledger);
-    return flush_unpublished(node_, publishing_.assembler.flusher(), std::move(parked), ledger);
+    return flush_unpublished(node_, publishing_.assembler.flusher(), std::move(parked), ledger,
+                             tending.bid.settled);
   };
   const bool is_new = run->ledger.number == 0 && wishes_.contains(id) && wishes_.at(id).is_new;
   Handover handover(node_, members_, run,
@@ -296,6 +309,8 @@ Task<Result<>> Keeper::hand_over(RunRef run, Duty duty, Tending& tending) {
                     tending.bid);
   const Result<> done = co_await handover.attempt();
   if (handover.is_in_doubt()) in_doubt_.insert(id);
+  awaiting_operator_.erase(id);
+  if (handover.awaits_operator()) awaiting_operator_[id] = run->ledger.id;
   if (done && this->duty(id, Chore::kPost)) scope_.spawn(post(id));
   co_return done;
 }

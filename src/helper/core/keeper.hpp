@@ -39,6 +39,7 @@ class Keeper {
     Bid bid;
   };
 
+  [[nodiscard]] bool is_of_no_use(const Member& copy) const;
   void review_soon(const RunId& run);
   void review_all_soon();
   Task<> review_runs();
@@ -62,6 +63,7 @@ class Keeper {
   LedgerOptions options_;
   std::map<RunId, Wishes> wishes_;
   std::set<RunId> in_doubt_;
+  std::map<RunId, ConfigId> awaiting_operator_;
   std::map<std::pair<RunId, Chore>, Tending> tending_;
   std::map<RunId, std::unique_ptr<Publisher>> publishers_;
   std::set<RunId> to_review_;

@@ -2,6 +2,7 @@
 
 #include "common/async/heartbeat.hpp"
 #include "common/store/results.hpp"
+#include "helper/core/earlier_runs.hpp"
 #include "helper/core/left_listing.hpp"
 #include "helper/core/run_status.hpp"
 #include "helper/ledger/ask_members.hpp"
@@ -50,23 +51,26 @@ OperatorDesk::OperatorDesk(Node& node, Members& members, Keeper& keeper)
   serve(Access::kAnyKey, &OperatorDesk::pool_status);
   serve(Access::kAnyKey, &OperatorDesk::left_runs);
   serve(Access::kAnyKey, &OperatorDesk::run_status);
-  serve(Access::kAnyKey, &OperatorDesk::close);
+  node_.rpc.serve<CloseRun>(Access::kAnyKey, [this](CloseRun request, const Caller& caller) {
+    scope_.spawn(answer(close(std::move(request), caller), caller));
+  });
   serve(Access::kPoolKey, &OperatorDesk::forget);
   serve(Access::kPoolKey, &OperatorDesk::set_failures);
+  scope_.spawn(mark_earlier_runs(node_));
 }
 
 template <class Request>
 void OperatorDesk::serve(Access access,
                          Task<Result<typename Request::Reply>> (OperatorDesk::*method)(Request, Principal)) {
   node_.rpc.serve<Request>(access, [this, method](Request request, const Caller& caller) {
-    if (!node_.directory.loaded())
-      return caller.refuse({Code::kUnavailable, "the helper has not reached etcd yet"});
     scope_.spawn(answer((this->*method)(std::move(request), caller.principal()), caller));
   });
 }
 
 template <class Reply>
 Task<> OperatorDesk::answer(Task<Result<Reply>> work, Caller caller) {
+  if (!node_.directory.loaded())
+    co_return caller.refuse({Code::kUnavailable, "the helper has not reached etcd yet"});
   const Heartbeat heartbeat(node_.loop, caller, 100ms);
   const Result<Reply> reply = co_await work;
   caller.reply(reply);
@@ -160,25 +164,31 @@ Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {
   co_return states;
 }
 
-Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
+// Only the store knows which run has a name, and only while the caller waits is that the one which it means.
+Task<Result<RunId>> OperatorDesk::identify(RunId name, Caller caller, Instant deadline) {
+  if (name.uid != RunUid::kUnknown) co_return name;
+  Result<RunId> named = fail(Code::kUnavailable, "the store does not answer");
+  while (!named && node_.loop.now() < deadline) {
+    const auto naming = node_.in_store(Lane::kControl, identify_run, name);
+    const std::optional<Result<RunId>> found = co_await naming.until(deadline);
+    if (found) named = *found;
+    if (!named) co_await sleep(node_.loop, kPatience);
+  }
+  if (!named) co_return named;
+  const Inbox<bool> answer(node_.loop);
+  node_.rpc.ask_if_awaited(caller, kStoreTime, answer.sink());
+  const bool is_awaited = co_await answer;
+  co_return is_awaited ? named : fail(Code::kUnavailable, "the command has not confirmed its request");
+}
+
+Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Caller caller) {
+  const Principal& who = caller.principal();
   const Instant deadline = node_.loop.now() + kCloseTime;
   const Instant stuck_from = node_.loop.now() + kStoreTime;
-  // The store says which run has the name. While it is down, the pool's newest is closed, but that is not
-  // known to be the one.
-  bool is_sure = request.run.uid != RunUid::kUnknown;
-  std::optional<Inbox<Result<RunId>>> naming;
+  const Result<RunId> named = co_await identify(request.run, caller, deadline);
+  if (!named) co_return fail(named.error());
+  request.run = *named;
   while (node_.loop.now() < deadline) {
-    if (!is_sure) {
-      if (!naming) naming = node_.in_store(Lane::kControl, identify_run, request.run.by_name());
-      const std::optional<Result<RunId>> named = co_await naming->until(stuck_from);
-      if (const Result<> fresh = pauses_.check(); !fresh) co_return fail(fresh.error());
-      if (named) naming.reset();
-      is_sure = named && *named;
-      if (is_sure && (*named)->uid != RunUid::kUnknown) {
-        if (!request.run.finds(**named)) co_return fail(Code::kUnavailable, "another run has that name now");
-        request.run = **named;
-      }
-    }
     const Result<RunRef> found = co_await find(request.run, who);
     if (!found) co_return fail(found.error());
     const RunRef& run = *found;
@@ -193,7 +203,7 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
       co_await flush_unended(node_, run);
       const auto recording = node_.in_store(Lane::kControl, record_closing, id, run->ledger);
       const std::optional<Result<>> recorded = co_await recording.until(deadline);
-      if (recorded && *recorded && is_sure) co_return NoReply{};
+      if (recorded && *recorded) co_return NoReply{};
     } else if (run->ledger.parked() && !has_a_quorum(node_.directory)) {
       co_return fail(Code::kInvalid, "closing an idle run takes {} active helpers; start another",
                      quorum_to_bear(node_.directory.failures()));
@@ -214,6 +224,36 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
                  "the store; see `tidepool status`");
 }
 
+// A living helper may have the id of a member, and not its disk.
+Task<Result<NoReply>> OperatorDesk::forget_former(Identity heir) {
+  const Inbox<Answer<LedgerState>> answers(node_.loop);
+  std::vector<Incarnation> asked;
+  for (const auto& [id, run] : node_.directory.runs()) {
+    const std::optional<int64_t> position = run->ledger.position_of(heir.id);
+    if (!position || run->ledger.members[*position].incarnation == heir.incarnation) continue;
+    const ReadLedger request{.to = member_ref(node_, id, run->ledger, *position), .most_steps = 0};
+    node_.ask(heir.address, request, kPatience, answers, asked.size());
+    asked.push_back(run->ledger.members[*position].incarnation);
+  }
+  std::map<Incarnation, bool> has_votes;
+  for (size_t awaited = asked.size(); awaited > 0; --awaited) {
+    const Answer<LedgerState> answer = co_await answers;
+    if (!answer.result) co_return fail(answer.result.error());
+    has_votes[asked[answer.from]] |= answer.result->standing != Standing::kWiped || answer.result->newest;
+  }
+  KvTransaction change;
+  for (const auto& [former, is_kept] : has_votes) {
+    const HelperEntry lost{
+        .identity = {unlisted_id(former), former}, .state = HelperState::kLost, .wire_version = kWireVersion};
+    if (!is_kept) change.puts.emplace_back(keys::helper(lost.identity.id), serialize(lost));
+  }
+  if (change.puts.empty())
+    co_return fail(Code::kInvalid,
+                   "helper '{}' is alive, or was a few seconds ago; drain it with SIGTERM instead", heir.id);
+  const Result<KvOutcome> outcome = co_await node_.transact(change);
+  co_return outcome.map([](const KvOutcome& /*won*/) { return NoReply{}; });
+}
+
 Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request, Principal /*who*/) {
   const std::string doubt = co_await view_check_.doubt();
   if (!doubt.empty()) co_return fail(Code::kUnavailable, "the list of helpers may be old, since {}", doubt);
@@ -225,13 +265,8 @@ Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request, Principal /*who
                                    : absent_members(node_.directory).contains(request.helper);
   if (known == nullptr && is_awaited) known = &absent;
   if (known == nullptr) co_return fail(Code::kNotFound, "the pool has no helper '{}'", request.helper);
-  if (node_.directory.state_of(*known) <= HelperState::kDraining) {
-    co_return fail(
-        Code::kInvalid,
-        "helper '{}' is alive, or was a few seconds ago; drain it with SIGTERM instead. If it came back "
-        "without its disk and a ledger waits for it, end it with SIGKILL and then forget it",
-        request.helper);
-  }
+  if (node_.directory.state_of(*known) <= HelperState::kDraining)
+    co_return co_await forget_former(known->identity);
   HelperEntry lost = *known;
   lost.state = HelperState::kLost;
   for (const auto& [id, run] : node_.directory.runs()) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "helper/core/keeper.hpp"
-#include "helper/core/pause_watch.hpp"
 #include "helper/core/view_check.hpp"
 #include "helper/ledger/rules.hpp"
 #include "helper/node/node.hpp"
@@ -27,7 +26,9 @@ class OperatorDesk {
   Task<Result<RunStatus>> run_status(GetRunStatus request, Principal who);
   Task<Result<RunStatus>> read_ledger(RunRef run);
   Task<Result<MemberStates>> read_members(RunRef run);
-  Task<Result<NoReply>> close(CloseRun request, Principal who);
+  Task<Result<RunId>> identify(RunId name, Caller caller, Instant deadline);
+  Task<Result<NoReply>> close(CloseRun request, Caller caller);
+  Task<Result<NoReply>> forget_former(Identity heir);
   Task<Result<NoReply>> forget(ForgetHelper request, Principal who);
   Task<Result<NoReply>> set_failures(SetFailures request, Principal who);
 
@@ -35,7 +36,6 @@ class OperatorDesk {
   Members& members_;
   Keeper& keeper_;
   ViewCheck view_check_{node_};
-  PauseWatch pauses_{node_.loop};
   Scope scope_;
 };
 

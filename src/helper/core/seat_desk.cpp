@@ -37,8 +37,23 @@ class SeatDesk::Search {
     co_return place;
   }
 
+  Task<Result<>> check_turn(StepIndex step, int64_t number) {
+    if (step == 0) co_return Result<>();
+    const Result<int64_t> previous = co_await number_of(step - 1);
+    if (previous && *previous < number) co_return Result<>();
+    const Result<bool> is_repeated = co_await read_register(step);
+    if (!is_repeated || *is_repeated) co_return is_repeated.map([](bool /*yes*/) {});
+    co_return previous ? lost_a_step() : fail(previous.error());
+  }
+
  private:
   static constexpr size_t kMostNumbers = 4096;
+
+  [[nodiscard]] tl::unexpected<Error> lost_a_step() const {
+    return fail(Code::kConflict,
+                "the ledger of {} has lost a step of writer {}; go on under another run name",
+                to_string(run_->declaration.id), seat_);
+  }
 
   Task<Result<StepIndex>> find_next() {
     const uint64_t window = open_step_limit(run_->declaration);
@@ -73,11 +88,7 @@ class SeatDesk::Search {
     if (step >= published_ && !voted_.contains(step)) {
       const Result<bool> ended = co_await read_register(step);
       if (!ended) co_return fail(ended.error());
-      if (!*ended) {
-        co_return fail(Code::kConflict,
-                       "the ledger of {} has lost a step of writer {}; go on under another run name",
-                       to_string(run_->declaration.id), seat_);
-      }
+      if (!*ended) co_return lost_a_step();
     }
     if (voted_.contains(step)) co_return number_in(voted_.at(step));
     const StepName name{run_->declaration.id, step};
@@ -109,6 +120,11 @@ SeatDesk::SeatDesk(Node& node, Proposer& proposer, Admit admit)
   node_.rpc.serve<FindStep>(Access::kAnyKey, [this](FindStep request, const Caller& caller) {
     scope_.spawn(answer(std::move(request), caller));
   });
+}
+
+Task<Result<>> SeatDesk::check_turn(RunRef run, StepIndex step, RecordKey ending) {
+  Search search(*this, std::move(run), ending.slot);
+  co_return co_await search.check_turn(step, number_in(ending.digest));
 }
 
 Task<> SeatDesk::answer(FindStep request, Caller caller) {

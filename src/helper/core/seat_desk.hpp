@@ -12,6 +12,10 @@ class SeatDesk {
   using Admit = std::function<Result<RunRef>(const RunId&, const Principal&)>;
   SeatDesk(Node& node, Proposer& proposer, Admit admit);
 
+  // A writer commits an ending only after its previous one is saved. kConflict if `forget` has taken that
+  // one, so that this would lie behind a gap, or behind a later number.
+  Task<Result<>> check_turn(RunRef run, StepIndex step, RecordKey ending);
+
  private:
   class Search;
 

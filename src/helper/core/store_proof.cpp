@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "helper/ledger/look_up.hpp"
+
 namespace tp {
 namespace {
 
@@ -157,12 +159,34 @@ void StoreProof::on_find(const FindProof& request, const Caller& caller) {
     if (askers_.size() == 1) scope_.spawn(try_for_askers());
     return;
   }
-  const auto answer = [](Inbox<Result<>> finding, Caller asker) -> Task<> {
-    using enum FindProof::Reply;
-    const Result<> found = co_await finding;
-    asker.reply(found ? kFound : found.error().code == Code::kNotFound ? kMissing : kStoreFails);
-  };
-  scope_.spawn(answer(in_store(find_file, request.file), caller));
+  scope_.spawn(find_for(request, caller));
+}
+
+Task<> StoreProof::find_for(FindProof request, Caller caller) {
+  using enum FindProof::Reply;
+  const Result<> found = co_await in_store(find_file, request.file);
+  const HelperEntry asker{.identity = {.incarnation = request.from}, .wire_version = kWireVersion};
+  if (node_.directory.state_of(asker) == HelperState::kSilent) {
+    const KvTransaction absent{.unchanged = {{keys::alive(request.from), 0}}};
+    const Inbox<Result<KvOutcome>> looking = node_.transact(absent);
+    const std::optional<Result<KvOutcome>> outcome = co_await looking.within(kProofPause);
+    if (outcome && *outcome && (*outcome)->won) co_return caller.reply(kHasNoLease);
+  }
+  caller.reply(found ? kFound : found.error().code == Code::kNotFound ? kMissing : kStoreFails);
+}
+
+// A copy of a running pool's etcd has that pool's leases. Senders must not be led to its helpers.
+Task<> StoreProof::part_from(Identity stranger, Revision anchored) {
+  const Witnesses copied = witnesses();
+  const bool is_copy = co_await has_other_etcd(node_, stranger);
+  if (!is_copy) co_return;
+  for (const Identity& helper : copied.helpers) {
+    const KvTransaction removal{
+        {{std::string(keys::kAnchor), anchored}}, {}, {keys::alive(helper.incarnation)}};
+    const Result<KvOutcome> outcome = co_await node_.transact(removal);
+    if (!outcome || !outcome->won) co_return;
+  }
+  co_await become_anchor(anchored);
 }
 
 Task<> StoreProof::try_for_askers() {
@@ -202,6 +226,15 @@ Task<> StoreProof::attempt() {
     anchor_ = anchor.identity.incarnation;
   } else if (anchor.modified != node_.directory.anchor().modified) {
     if (verdict.missed_by) missed_since_.reset();
+  } else if (verdict.unknown_to) {
+    co_await part_from(*verdict.unknown_to, anchor.modified);
+  } else if (verdict.denied_by) {
+    unanswered_since_.reset();
+    if (!std::exchange(was_denied_, true)) {
+      spdlog::error(
+          "not joining, since the helper at {} has another key; give each pool its own prefix in etcd",
+          verdict.denied_by->address);
+    }
   } else if (verdict.missed_by ? has_larger_group() : may_become_anchor()) {
     co_await become_anchor(anchor.modified);
   } else if (verdict.missed_by) {
@@ -269,6 +302,7 @@ std::vector<Identity> StoreProof::ask_some(FindProof request, Duration patience,
   asked.resize(std::min(asked.size(), kAskedAtOnce));
   for (size_t i = 0; i < asked.size(); ++i) {
     request.to = asked[i].incarnation;
+    request.from = node_.self.incarnation;
     node_.ask(asked[i].address, request, have_leases ? patience : kPatienceWithSilent, answers, i);
   }
   return asked;
@@ -297,6 +331,9 @@ Task<StoreProof::Verdict> StoreProof::show(uint64_t file) {
       const Result<FindProof::Reply>& reply = answer->result;
       if (reply == FindProof::Reply::kFound) co_return Verdict{.found = true};
       if (reply == FindProof::Reply::kMissing) verdict.missed_by = asked[answer->from];
+      if (reply == FindProof::Reply::kHasNoLease) verdict.unknown_to = asked[answer->from];
+      if (have_leases && !reply && reply.error().code == Code::kDenied)
+        verdict.denied_by = asked[answer->from];
       const bool closed = !reply && shows_an_end(reply.error());
       int& closures = closures_[asked[answer->from].incarnation];
       closures = closed ? closures + 1 : 0;

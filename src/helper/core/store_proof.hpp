@@ -10,11 +10,12 @@ namespace tp {
 
 struct FindProof {
   static constexpr uint16_t kType = 100;
-  enum class Reply : uint8_t { kFound, kMissing, kStoreFails };
+  enum class Reply : uint8_t { kFound, kMissing, kStoreFails, kHasNoLease };
   Incarnation to{};
   uint64_t file = 0;
   bool is_own = false;  // The helper writes a file itself, to show whether its store works.
-  MSGPACK_DEFINE(to, file, is_own)
+  Incarnation from{};
+  MSGPACK_DEFINE(to, file, is_own, from)
 };
 
 class StoreProof {
@@ -44,6 +45,8 @@ class StoreProof {
   struct Verdict {
     bool found = false;
     std::optional<Identity> missed_by;
+    std::optional<Identity> unknown_to;  // Its etcd lacks this helper's lease.
+    std::optional<Identity> denied_by;   // It has a lease, and another key.
   };
 
   [[nodiscard]] bool is_proved() const;
@@ -63,6 +66,8 @@ class StoreProof {
   Task<> become_anchor(Revision replaced);
   void note_missing(const Identity& fellow);
   void on_find(const FindProof& request, const Caller& caller);
+  Task<> find_for(FindProof request, Caller caller);
+  Task<> part_from(Identity stranger, Revision anchored);
   Task<> try_for_askers();
   Inbox<Result<>> in_store(Result<> (*work)(Store&, uint64_t), uint64_t file);
 
@@ -71,6 +76,7 @@ class StoreProof {
   Incarnation anchor_{};
   bool ever_proved_ = false;
   bool put_off_ = false;
+  bool was_denied_ = false;
   bool store_fails_ = false;    // At its last write.
   int works_for_others_ = 0;    // Looks in a row, since then.
   std::vector<Caller> askers_;  // They share one try of this helper's store.

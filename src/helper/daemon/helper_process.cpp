@@ -120,7 +120,8 @@ Task<> show_headway(const HelperEnv& env, const Helper& helper, std::string dir)
   for (uint64_t shown = 0;;) {
     co_await sleep(env.loop, 250ms);
     HelperReport report = helper.report();
-    const uint64_t done = report.counters["packs_written"] + report.counters["steps_published"];
+    const uint64_t done = report.counters["packs_written"] + report.counters["steps_published"] +
+                          report.counters["steps_settled"];
     if (std::exchange(shown, done) == done) continue;
     const Inbox<bool> written(env.loop);
     offload(

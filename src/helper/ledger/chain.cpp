@@ -310,6 +310,7 @@ Result<MergedLedger> catch_up(Store& store, const RunId& run, MergedLedger ledge
   if (!published || *published <= ledger.published) return ledger;
   ledger.published = *published;
   ledger.problem = {};
+  ledger.latest.reset();
   std::erase_if(ledger.votes, [&](const Vote& vote) { return vote.step < *published; });
   return ledger;
 }

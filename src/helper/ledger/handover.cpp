@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/store/step_digests.hpp"
 #include "helper/ledger/chain.hpp"
 #include "helper/ledger/look_up.hpp"
 #include "helper/ledger/placement.hpp"
@@ -14,6 +15,17 @@ constexpr int kMostBallots = 6;
 constexpr int kMostEarlyCopies =
     3;  // Each that fails leaves its pages with its targets, until an epoch is decided.
 constexpr Duration kBallotPause = 4ms;  // Doubled each time that a rival comes between.
+
+Result<MergedLedger> catch_up_with_number(Store& store, const RunRef& run, MergedLedger ledger) {
+  return catch_up(store, run->declaration.id, std::move(ledger)).map([&](MergedLedger current) {
+    if (run->declaration.writers == 0 || current.published == 0) return current;
+    RunFolder folder(store, run->declaration.id);
+    std::optional<Digests> digests =
+        read_step_digests(folder, run->declaration, current.published - 1).value_or(std::nullopt);
+    if (digests) current.latest = (*digests)[0];
+    return current;
+  });
+}
 
 }  // namespace
 
@@ -129,6 +141,12 @@ Task<Result<>> Handover::prove_head(const Sealed& sealed) {
   if (!suffices(from_, sealed.answered())) {
     node_.count("handover_waits_for_member");
     is_in_doubt_ = true;
+    size_t lacking = 0;
+    for (size_t i = 0; const std::optional<Standing>& standing : sealed.answered()) {
+      const bool is_listed = node_.directory.helper(from_.members[i++].id) != nullptr;
+      if (standing >= Standing::kWiped || !is_listed) ++lacking;
+    }
+    awaits_operator_ = lacking > from_.failures;
     co_return fail(Code::kUnavailable,
                    "too few of its members answer with their disks; bring them back, or "
                    "declare them lost with `tidepool forget`");
@@ -161,7 +179,7 @@ Task<Result<MergedLedger>> Handover::read_ledger(const Sealed& sealed) {
     ledger = merge_states(sealed.states, from_.quorum());
   }
   if (!has_gaps && std::ranges::count(standings, Standing::kIntact) > 0) co_return ledger;
-  co_return co_await node_.in_store(Lane::kControl, catch_up, id_, std::move(*ledger));
+  co_return co_await node_.in_store(Lane::kControl, catch_up_with_number, run_, std::move(*ledger));
 }
 
 Task<Result<Epoch>> Handover::make_offer(const Sealed& sealed) {
@@ -204,7 +222,7 @@ Task<Result<Epoch>> Handover::install(Epoch next, MergedLedger ledger) {
 
 // True if the store has all there is: the records of these votes, and a manifest for each step that can have
 // one. Nothing may be published from a merge, since a rival's may differ in a vote that was never chosen.
-Task<Result<bool>> Handover::settle(const MergedLedger& ledger) {
+Task<Result<bool>> Handover::settle(MergedLedger& ledger) {
   const bool is_complete =
       has_step_to_publish(run_->declaration, ledger.published, votes_in_step(ledger, ledger.published).size(),
                           !ledger.votes.empty(), terms_.aim == Aim::kStop);

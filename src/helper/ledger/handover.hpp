@@ -23,6 +23,7 @@ struct Bid {
   uint64_t round = 1;
   int failed_copies = 0;         // Before the seal.
   std::optional<Epoch> offered;  // Installed in full, or with a durable snapshot.
+  StepIndex settled = 0;         // The most steps whose records an attempt has seen stored.
   // Those whose answers came before a reading of the store that showed no later epoch.
   std::vector<std::pair<Incarnation, Standing>> proved_for;
 };
@@ -30,7 +31,7 @@ struct Bid {
 class Handover {
  public:
   // Has the records of these votes stored. False if some of the oldest step's are proved lost.
-  using Flush = std::function<Task<Result<bool>>(RunRef, const MergedLedger&, bool is_folder_away)>;
+  using Flush = std::function<Task<Result<bool>>(RunRef, MergedLedger&, bool is_folder_away)>;
   struct Terms {
     Aim aim = Aim::kMembers;
     Targets::Terms targets;
@@ -45,6 +46,8 @@ class Handover {
   Task<Result<>> attempt();
   // True if too few members have answered with their disks. The store may know why.
   [[nodiscard]] bool is_in_doubt() const { return is_in_doubt_; }
+  // True if too many are wiped or unlisted, so that a wiped one is of no use.
+  [[nodiscard]] bool awaits_operator() const { return awaits_operator_; }
 
  private:
   [[nodiscard]] bool aims_for_store() const;
@@ -57,7 +60,7 @@ class Handover {
   Task<Result<>> prove_head(const Sealed& sealed);
   Task<Result<Epoch>> make_offer(const Sealed& sealed);
   Task<Result<MergedLedger>> read_ledger(const Sealed& sealed);
-  Task<Result<bool>> settle(const MergedLedger& ledger);
+  Task<Result<bool>> settle(MergedLedger& ledger);
   Task<Result<Epoch>> put_away(Epoch next, MergedLedger ledger);
   Task<Result<>> conclude(Epoch next);
 
@@ -72,6 +75,7 @@ class Handover {
   Targets targets_;
   std::optional<EarlyCopy> early_;
   bool is_in_doubt_ = false;
+  bool awaits_operator_ = false;
 };
 
 }  // namespace tp

@@ -1,5 +1,7 @@
 #include "helper/ledger/judges.hpp"
 
+#include "helper/ledger/placement.hpp"
+
 namespace tp {
 namespace {
 
@@ -20,6 +22,7 @@ Task<Result<LedgerState>> read_sealed(Node& node, Address address, Seal request)
     } else if (page.incarnation != whole->incarnation || page.standing != whole->standing) {
       co_return fail(Code::kUnavailable, "member {} has restarted meanwhile", request.to);
     } else {
+      if (page.published > whole->published) whole->latest = page.latest;
       whole->published = std::max(whole->published, page.published);
       whole->last = std::max(whole->last, page.last);
       whole->promised = page.promised;
@@ -72,11 +75,10 @@ Task<Sealed> seal_members(Node& node, RunRef run, uint64_t round, size_t page_vo
   for (size_t i = 0; i < epoch.members.size(); ++i) {
     // Whoever is at the address of a member that is not listed may follow another etcd.
     const HelperEntry* now = node.directory.helper(epoch.members[i].id);
-    if (now == nullptr) continue;
-    if (now->gives_up(epoch.members[i].incarnation)) {
+    if (is_forgotten(node.directory, epoch.members[i])) {
       node.count("handover_without_forgotten_member");
       sealed.states[i] = LedgerState{.standing = Standing::kForgotten};
-    } else if (now->state != HelperState::kLost) {
+    } else if (now != nullptr && now->state != HelperState::kLost) {
       readers.spawn(read(i, now->identity.address));
       ++awaited;
     }

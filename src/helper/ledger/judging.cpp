@@ -75,6 +75,8 @@ Epoch successor_of(const Epoch& from, EpochKind kind, bool quorum_is_lost) {
           .opened_id = opening.id};
 }
 
+bool has_lost_votes(const Epoch& epoch) { return epoch.number >= kEra; }
+
 bool store_judges(const Epoch& from, const Epoch& next) { return from.parked() || next.number % kEra == 0; }
 
 void check_link(const Epoch& from, const Epoch& next) {

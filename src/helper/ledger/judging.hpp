@@ -33,4 +33,7 @@ bool store_judges(const Epoch& from, const Epoch& next);
 // Stops the process unless `next` may follow `from`.
 void check_link(const Epoch& from, const Epoch& next);
 
+// True if a quorum of this epoch's ledger has ever been forgotten.
+bool has_lost_votes(const Epoch& epoch);
+
 }  // namespace tp

@@ -64,20 +64,6 @@ Task<std::vector<Identity>> find_strangers(Node& node, RunId run, Epoch epoch) {
   co_return strangers;
 }
 
-Task<bool> has_other_etcd(Node& node, const Identity& stranger) {
-  const HasOtherEtcd question{node.loop.random()};
-  const KvTransaction mark{.puts = {{keys::mark(question.mark), ""}}};
-  const Result<KvOutcome> marked = co_await node.transact(mark);
-  if (!marked) co_return false;
-  const Inbox<Answer<bool>> answers(node.loop);
-  node.ask(stranger.address, question, kOtherEtcdPatience, answers);
-  const Answer<bool> other = co_await answers;
-  const KvTransaction removal{
-      {{keys::mark(question.mark), marked->revision}}, {}, {keys::mark(question.mark)}};
-  const Result<KvOutcome> removed = co_await node.transact(removal);
-  co_return other.result.value_or(false) && removed && removed->won;
-}
-
 void drop_copies(Members& members, const RunId& run, uint64_t up_to) {
   for (const std::shared_ptr<Member>& member : members.of_run(run)) {
     if (member->epoch().number <= up_to) members.handle(member, copy_event::Released{});
@@ -128,7 +114,7 @@ Task<Result<>> disown(Node& node, RunId run, Error why) {
   co_return fail(std::move(why));
 }
 
-// True if the restarted members of a removed run have its votes, so that they can yet park it aside.
+// True if the members of a removed run may have its votes, so that they can yet park it aside.
 Task<bool> has_its_votes(Node& node, RunRef run) {
   const Epoch& epoch = run->ledger;
   const auto answers = ask_members(node, run->declaration.id, epoch, ReadLedger{.most_steps = 0},
@@ -140,7 +126,7 @@ Task<bool> has_its_votes(Node& node, RunRef run) {
     if (!answer.result && answer.result.error().code == Code::kNotFound) ++lacking;
     if (answer.result) ++(answer.result->standing == Standing::kWiped ? lacking : holding);
   }
-  co_return holding > 0 && lacking <= epoch.failures;
+  co_return (holding > 0 || has_living_member(node.directory, epoch)) && lacking <= epoch.failures;
 }
 
 // Its folder may be put back, so a helper keeps its votes for as long as it stays.
@@ -193,6 +179,20 @@ Task<Result<>> put_hint(Node& node, RunEntry hint) {
 
 }  // namespace
 
+Task<bool> has_other_etcd(Node& node, const Identity& stranger) {
+  const HasOtherEtcd question{node.loop.random()};
+  const KvTransaction mark{.puts = {{keys::mark(question.mark), ""}}};
+  const Result<KvOutcome> marked = co_await node.transact(mark);
+  if (!marked) co_return false;
+  const Inbox<Answer<bool>> answers(node.loop);
+  node.ask(stranger.address, question, kOtherEtcdPatience, answers);
+  const Answer<bool> other = co_await answers;
+  const KvTransaction removal{
+      {{keys::mark(question.mark), marked->revision}}, {}, {keys::mark(question.mark)}};
+  const Result<KvOutcome> removed = co_await node.transact(removal);
+  co_return other.result.value_or(false) && removed && removed->won;
+}
+
 Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller) {
   const KvTransaction absent{.unchanged = {{keys::mark(request.mark), 0}}};
   const Result<KvOutcome> outcome = co_await node.transact(absent);
@@ -213,7 +213,6 @@ Task<Result<>> look_up(Node& node, Members& members, RunId run) {
   if (stored->is_removed()) {
     if (stored->head.number > 0) members.learn(run, stored->head);
     const RunRef known = node.directory.run(run);
-    if (known && has_living_member(node.directory, known->ledger)) co_return Result<>();
     bool goes_on = false;
     if (known) goes_on = co_await has_its_votes(node, known);
     if (goes_on || node.directory.run(run) != known) co_return Result<>();

@@ -5,13 +5,14 @@
 
 namespace tp {
 
-// To a member that is at work although the asker's etcd does not list it.
+// To a helper that has the asker's key, and may be of a copy of its pool.
 struct HasOtherEtcd {
   static constexpr uint16_t kType = 102;
   using Reply = bool;
   uint64_t mark = 0;  // Names a key that the asker has just written.
   MSGPACK_DEFINE(mark)
 };
+Task<bool> has_other_etcd(Node& node, const Identity& stranger);  // True only on proof.
 Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller);
 
 // True if the epoch was made under another name of the pool, and has no quorum here. Only its handover shows

@@ -167,6 +167,7 @@ void Members::handle(const std::shared_ptr<Member>& member, const CopyEvent& eve
   if (member->life().stage == CopyStage::kGone && copy_of(member->run(), member->config()) == member) {
     constexpr size_t kMostDropped = 16'384;
     members_.erase({member->run(), member->config()});
+    if (of_run(member->run()).empty()) recent_digests_.forget_latest(member->run());
     if (dropped_.insert(member->config()).second) dropped_by_age_.push_back(member->config());
     for (; dropped_.size() > kMostDropped; dropped_by_age_.pop_front())
       dropped_.erase(dropped_by_age_.front());

@@ -81,6 +81,7 @@ void Members::on_seal(const Seal& request, const Caller& caller) {
   handle(member, copy_event::Promise{request.ballot});
   LedgerState state = member->state(0);
   state.incarnation = node_.self.incarnation;
+  state.latest = recent_digests_.latest({request.run, state.published - 1});
   for (const Identity& fellow : request.epoch.members) {
     if (is_living(node_.directory, fellow)) state.living.insert(fellow.incarnation);
   }
@@ -132,6 +133,7 @@ void Members::on_install(const Install& request, const Caller& caller) {
     const std::shared_ptr<Member> member = add(part, Standing::kIntact);
     member->handle(member_event::Loaded{&part, *entry});
     member->handle(member_event::Visited{&request.visits});
+    if (request.latest) recent_digests_.note_latest({part.run, part.published - 1}, *request.latest);
     note_copying(part.run, part.votes.size());
     caller.reply(NoReply{});
     if (request.run) node_.directory.learn(*request.run);

@@ -100,8 +100,9 @@ struct LedgerState {
   Ballot promised;  // These two are about its successor.
   std::optional<Nominee> accepted;
   std::set<Incarnation> living;  // The members that keep their leases, by this one's copy of etcd.
+  std::optional<Digest> latest;  // To a seal: that in slot 0 of the last published step, if it knows.
   MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem, visits, last, newest,
-                 incarnation, promised, accepted, living)
+                 incarnation, promised, accepted, living, latest)
 };
 
 // One place for each member of an epoch; empty while it has not answered.
@@ -183,7 +184,8 @@ struct Install {
   std::optional<RunEntry>
       run;                   // With the first: the run in the epoch before, in case etcd has not told of it.
   bool last_resort = false;  // As in Probe.
-  MSGPACK_DEFINE(to, ledger, visits, driver, run, last_resort)
+  std::optional<Digest> latest;  // As in LedgerState.
+  MSGPACK_DEFINE(to, ledger, visits, driver, run, last_resort, latest)
 };
 
 // The accept of the Paxos for a successor. Answered once synced. kConflict if it is outbid.

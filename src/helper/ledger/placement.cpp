@@ -58,6 +58,13 @@ bool is_living(const Directory& directory, const Identity& member) {
   return state == HelperState::kActive || state == HelperState::kDraining;
 }
 
+// If another helper has its id, it has an entry of its own.
+bool is_forgotten(const Directory& directory, const Identity& member) {
+  return std::ranges::any_of(
+      std::array{directory.helper(member.id), directory.helper(member.incarnation)},
+      [&](const HelperEntry* entry) { return entry != nullptr && entry->gives_up(member.incarnation); });
+}
+
 bool lacks_a_member(const Directory& directory, const RunEntry& run) {
   return std::ranges::any_of(run.ledger.members, [&](const Identity& member) {
     const HelperEntry* now = directory.helper(member.incarnation);

@@ -65,6 +65,7 @@ MergedLedger merge_states(const MemberStates& states, size_t quorum) {
   for (const auto& state : states) {
     if (state && state->published == merged.published && state->problem.rests)
       merged.problem = state->problem;
+    if (state && state->published == merged.published && state->latest) merged.latest = state->latest;
   }
   const auto next_block = [](std::span<const Vote> rest) { return std::pair(rest[0].step, rest[0].slot); };
   for (std::vector<const Vote*> votes;; votes.clear()) {

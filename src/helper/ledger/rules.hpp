@@ -16,6 +16,7 @@ struct MergedLedger {
   std::vector<Visit> visits;
   std::optional<StepIndex> last;  // The run ends with this step.
   StepProblem problem;            // With step `published`.
+  std::optional<Digest> latest;   // As in LedgerState.
 };
 
 // The highest ballot's vote for each block. Its `synced` says whether the answers prove it chosen.

@@ -122,6 +122,7 @@ Task<bool> Targets::install_pages(const MergedLedger& ledger, const Epoch& epoch
     if (index == 0) {
       install.visits = ledger.visits;
       install.run = *run_;
+      install.latest = ledger.latest;
     }
     install.ledger.votes.assign(page.begin(), page.end());
     for (Vote& vote : install.ledger.votes) vote.ballot = kDecided;

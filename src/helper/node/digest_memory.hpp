@@ -22,6 +22,7 @@ class DigestMemory {
   // `blocks` are by slot.
   void note(const StepName& step, std::vector<BlockDigest> blocks) {
     const size_t weight = blocks.size() + kWeightOfStep;
+    if (!blocks.empty() && blocks.front().slot == 0) note_latest(step, blocks.front().digest);
     if (blocks.empty() || blocks.size() > kWidestStep) return;
     const auto [place, is_new] = steps_.try_emplace(step, std::move(blocks));
     if (!is_new) return;
@@ -32,8 +33,23 @@ class DigestMemory {
     }
   }
 
+  // The digest in slot 0 has a whole step's number, which writers need in order to go on. So that of a run's
+  // latest step is kept until forget_latest().
+  void note_latest(const StepName& step, const Digest& first) {
+    auto& known = latest_[step.run];
+    if (known.first <= step.step) known = {step.step, first};
+  }
+  void forget_latest(const RunId& run) { latest_.erase(run); }
+  [[nodiscard]] std::optional<Digest> latest(const StepName& step) const {
+    const auto known = latest_.find(step.run);
+    if (known == latest_.end() || known->second.first != step.step) return std::nullopt;
+    return known->second.second;
+  }
+
   // Of those slots. Empty if it does not know the step.
   [[nodiscard]] std::vector<BlockDigest> find(const StepName& step, std::span<const Slot> slots) const {
+    if (const std::optional<Digest> first = latest(step); first && slots.size() == 1 && slots[0] == 0)
+      return {{0, *first}};
     std::vector<BlockDigest> found;
     const auto known = steps_.find(step);
     if (known == steps_.end()) return found;
@@ -50,6 +66,7 @@ class DigestMemory {
   static constexpr size_t kWeightOfStep = 8;
 
   Steps steps_;
+  std::map<RunId, std::pair<StepIndex, Digest>> latest_;
   std::deque<Steps::iterator> by_age_;
   size_t weight_ = 0;
 };

@@ -17,14 +17,18 @@ Incarnation incarnation_in(std::string_view key) {
   return Incarnation{number};
 }
 
+RunId name_in(std::string_view folder, RunUid uid = RunUid::kUnknown) {
+  const size_t slash = folder.find('/');
+  return {layout::unescape(folder.substr(0, slash)).value_or(""),
+          layout::unescape(folder.substr(slash + 1)).value_or(""), uid};
+}
+
 RunId run_in(std::string_view key) {
   key.remove_prefix(keys::kRuns.size());
-  const size_t first = key.find('/');
   const size_t last = key.rfind('/');
   uint64_t uid = 0;
   std::from_chars(key.data() + last + 1, key.data() + key.size(), uid, 16);
-  return {layout::unescape(key.substr(0, first)).value_or(""),
-          layout::unescape(key.substr(first + 1, last - first - 1)).value_or(""), RunUid{uid}};
+  return name_in(key.substr(0, last), RunUid{uid});
 }
 
 template <class Entry>
@@ -72,6 +76,10 @@ void Directory::apply(const KvUpdate& update) {
     }
     if (change.key.starts_with(keys::kRuns)) {
       apply_run(change);
+      continue;
+    }
+    if (change.key.starts_with(keys::kEarlierRuns)) {
+      earlier_runs_.insert(name_in(change.key.substr(keys::kEarlierRuns.size())));
       continue;
     }
     if (change.key.starts_with(keys::kRevoked)) {

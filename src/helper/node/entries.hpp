@@ -69,6 +69,7 @@ constexpr std::string_view kWatched = "pool/";
 constexpr std::string_view kHelpers = "pool/helpers/";
 constexpr std::string_view kAlive = "pool/alive/";
 constexpr std::string_view kRuns = "pool/ledgers/";
+constexpr std::string_view kEarlierRuns = "pool/runs/";  // Then NAME/RUN, before release 0.3.0.
 constexpr std::string_view kBarrier = "pool/barrier";
 constexpr std::string_view kAnchor = "pool/anchor";
 constexpr std::string_view kFailures = "pool/failures";

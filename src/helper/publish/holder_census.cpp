@@ -13,11 +13,11 @@ std::set<Incarnation> unknown_to(const Directory& directory, std::set<Incarnatio
   return helpers;
 }
 
+}  // namespace
+
 HelperId unlisted_id(Incarnation incarnation) {
   return fmt::format("{}{:016x}", kUnlistedPrefix, static_cast<uint64_t>(incarnation));
 }
-
-}  // namespace
 
 std::optional<Incarnation> unlisted_holder(const HelperId& id) {
   uint64_t number = 0;

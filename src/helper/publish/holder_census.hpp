@@ -15,6 +15,7 @@ struct WhichAreUnknown {
 
 // Begins what stands for the id of a helper that is known only as the holder of a block.
 constexpr std::string_view kUnlistedPrefix = "unlisted-";
+HelperId unlisted_id(Incarnation incarnation);
 std::optional<Incarnation> unlisted_holder(const HelperId& id);
 
 void serve_holder_census(Node& node);

@@ -11,33 +11,49 @@ namespace {
 
 constexpr Duration kHeldStepsPatience = 2s;
 
-Task<Result<bool>> flush_steps(Node& node, Flusher& flusher, RunRef run, const MergedLedger& ledger) {
+// Where the pool next has the ledger, nobody may remember the holders of a record that is lost.
+Task<Result<bool>> flush_step(Node& node, Flusher& flusher, RunRef run, std::span<Vote> votes) {
+  const StepIndex step = votes.front().step;
+  Collector collector(node, flusher, run->declaration, step, votes);
+  const Result<Collection> collection = co_await collector.collect();
+  if (!collection) co_return fail(collection.error());
+  if (!collection->missing.empty() && !collection->unheard.empty()) {
+    co_return fail(Code::kUnavailable, "blocks of {} wait for helper {} to store them",
+                   run->declaration.step_name(step), collection->unheard.front());
+  }
+  for (Vote& vote : votes) {
+    if (std::ranges::binary_search(collection->missing, vote.slot)) vote.holders.clear();
+  }
+  // A pack may be listed before its writer has synced the folder.
+  const std::string folder = layout::step_folder(run->declaration.id, step);
+  const Result<> synced =
+      co_await node.in_store(Lane::kControl, in_folder_of(run->declaration.id, &Store::sync), folder);
+  co_return synced.map([&] { return collection->missing.empty(); });
+}
+
+Task<Result<bool>> flush_steps(Node& node, Flusher& flusher, RunRef run, MergedLedger& ledger,
+                               StepIndex& most_settled) {
   bool is_whole = true;
-  for (std::span<const Vote> votes = ledger.votes; !votes.empty();) {
+  StepIndex settled = 0;
+  for (std::span<Vote> votes = ledger.votes; !votes.empty();) {
     const StepIndex step = votes.front().step;
     const size_t count = std::ranges::upper_bound(votes, step, {}, &Vote::step) - votes.begin();
-    Collector collector(node, flusher, run->declaration, step, votes.first(count));
-    const Result<Collection> collection = co_await collector.collect();
-    if (!collection) co_return fail(collection.error());
-    if (!collection->missing.empty() && !collection->unheard.empty()) {
-      co_return fail(Code::kUnavailable, "blocks of {} wait for helper {} to store them",
-                     run->declaration.step_name(step), collection->unheard.front());
-    }
-    // A pack may be listed before its writer has synced the folder.
-    const std::string folder = layout::step_folder(run->declaration.id, step);
-    const Result<> synced =
-        co_await node.in_store(Lane::kControl, in_folder_of(run->declaration.id, &Store::sync), folder);
-    if (!synced) co_return fail(synced.error());
-    if (step == ledger.published) is_whole = collection->missing.empty();
+    const Result<bool> has_all = co_await flush_step(node, flusher, run, votes.first(count));
+    if (!has_all) co_return has_all;
+    if (step == ledger.published) is_whole = *has_all;
     votes = votes.subspan(count);
+    if (++settled <= most_settled) continue;
+    most_settled = settled;
+    node.count("steps_settled");
   }
   co_return is_whole;
 }
 
 }  // namespace
 
-Task<Result<bool>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, const MergedLedger& ledger) {
-  const Result<bool> is_whole = co_await flush_steps(node, flusher, run, ledger);
+Task<Result<bool>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, MergedLedger& ledger,
+                                     StepIndex& most_settled) {
+  const Result<bool> is_whole = co_await flush_steps(node, flusher, run, ledger, most_settled);
   if (is_whole || !run->closed()) co_return is_whole;
   const Result<bool> doomed = co_await node.in_store(
       Lane::kControl, in_folder_of(run->declaration.id, has_file), layout::deleting(run->declaration.id));

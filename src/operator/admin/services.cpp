@@ -20,6 +20,22 @@ class Hush {
   spdlog::level::level_enum before_ = spdlog::get_level();
 };
 
+// None if etcd does not answer in time.
+std::vector<KvChange> rows_in_etcd(const PoolFile& pool, std::string_view prefix, Duration patience) {
+  std::vector<KvChange> rows;
+  if (pool.etcd_endpoints.empty()) return rows;
+  const Hush hush;
+  const std::unique_ptr<EventLoop> loop = EventLoop::create();
+  const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
+  kv->watch(std::string(prefix), [&](const KvUpdate& update) {
+    rows = update.changes;
+    loop->stop();
+  });
+  loop->at(loop->now() + patience, [&] { loop->stop(); });
+  loop->run();
+  return rows;
+}
+
 }  // namespace
 
 Result<PoolFile> read_operator_file(const std::filesystem::path& path) {
@@ -44,22 +60,19 @@ Result<> check_etcd(const PoolFile& pool) {
   return answered;
 }
 
+Result<> check_prefix_is_free(const PoolFile& pool) {
+  if (rows_in_etcd(pool, keys::kAlive, 5s).empty()) return {};
+  return fail(Code::kConflict,
+              "a running pool has the prefix {} in etcd; choose another, or leave --etcd-prefix out",
+              pool.etcd_prefix);
+}
+
 std::vector<Address> helpers_in_etcd(const PoolFile& pool) {
   std::vector<Address> addresses;
-  if (pool.etcd_endpoints.empty()) return addresses;
-  const Hush hush;
-  const std::unique_ptr<EventLoop> loop = EventLoop::create();
-  const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
-  kv->watch(std::string(keys::kHelpers), [&](const KvUpdate& update) {
-    for (const KvChange& change : update.changes) {
-      const Buffer value(change.value.value_or(""));
-      const Result<HelperEntry> entry = deserialize<HelperEntry>(value.span());
-      if (entry && entry->state != HelperState::kLost) addresses.push_back(entry->identity.address);
-    }
-    loop->stop();
-  });
-  loop->at(loop->now() + 1s, [&] { loop->stop(); });
-  loop->run();
+  for (const KvChange& row : rows_in_etcd(pool, keys::kHelpers, 1s)) {
+    const Result<HelperEntry> entry = deserialize<HelperEntry>(bytes_of(row.value.value_or("")));
+    if (entry && entry->state != HelperState::kLost) addresses.push_back(entry->identity.address);
+  }
   return addresses;
 }
 

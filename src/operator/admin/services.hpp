@@ -10,6 +10,7 @@ Result<PoolFile> read_operator_file(const std::filesystem::path& path);
 
 // Succeeds if etcd has a quorum and space, and lets the pool write. Blocks for about two seconds at most.
 Result<> check_etcd(const PoolFile& pool);
+Result<> check_prefix_is_free(const PoolFile& pool);
 
 // Where the helpers that etcd lists can be reached. None if it does not answer within a second, or the file
 // is a token.

@@ -8,7 +8,6 @@
 namespace tp::migrate {
 namespace {
 
-constexpr std::string_view kOldRuns = "pool/runs/";
 constexpr Duration kEtcdPatience = 30s;
 // Several leases long, since an etcd that starts gives each its full time again.
 constexpr Duration kLeasePatience = 20s;
@@ -25,7 +24,7 @@ void take_in(OldEtcd& found, const KvChange& change) {
     const bool is_lost = entry && std::get<HelperState>(*entry) == HelperState::kLost;
     (is_lost ? found.forgotten : found.helpers).insert(change.key.substr(keys::kHelpers.size()));
   } else if (Result<OldEntry> entry = deserialize<OldEntry>(value);
-             entry && change.key.starts_with(kOldRuns)) {
+             entry && change.key.starts_with(keys::kEarlierRuns)) {
     entry->created = change.created;
     entry->modified = change.modified;
     const RunId id = entry->declaration.id;
@@ -92,7 +91,8 @@ Result<> clear_old_etcd(const PoolFile& pool, const OldEtcd& found) {
     for (auto run = found.runs.begin(); cleared && run != found.runs.end(); ++run) {
       const std::string folder = layout::run_folder(run->first);
       const Inbox<Result<KvOutcome>> outcome(*loop);
-      kv->transact({.deletes = {std::string(kOldRuns) + folder, "intents/" + folder}}, outcome.sink());
+      kv->transact({.deletes = {std::string(keys::kEarlierRuns) + folder, "intents/" + folder}},
+                   outcome.sink());
       const Result<KvOutcome> done = co_await outcome;
       if (!done) cleared = fail(done.error().code, "cannot use etcd: {}", done.error().message);
     }

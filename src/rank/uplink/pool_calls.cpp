@@ -179,7 +179,9 @@ void PoolCalls::call(Asking& asking, const Address& to) {
   const bool was_resting = routes_.is_resting(to, loop_.now());
   const Call& made = asking.calls.emplace_back(Call{to, link, loop_.now(), was_resting});
   const auto note_word = [has_spoken = made.has_spoken](uint64_t /*progress*/) { *has_spoken = true; };
-  rpc_.call_raw(link, question.type, question.request, {.patience = kMemory, .on_progress = note_word},
+  const auto is_awaited = [life = std::weak_ptr(asking.life)](const auto& tell) { tell(!life.expired()); };
+  rpc_.call_raw(link, question.type, question.request,
+                {.patience = kMemory, .on_progress = note_word, .is_awaited = is_awaited},
                 [this, link, to, was_resting, race = asking.race,
                  answers = asking.answers](const Result<Buffer>& reply) {
                   const Instant now = loop_.now();

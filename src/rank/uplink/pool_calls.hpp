@@ -74,6 +74,7 @@ class PoolCalls {
     uint64_t views_seen = 0;
     Scouts scouts;
     Race race = std::make_shared<std::optional<Instant>>();
+    std::shared_ptr<bool> life = std::make_shared<bool>();
     std::vector<Call> calls;
     uint32_t tries = 0;
     uint32_t failures = 0;

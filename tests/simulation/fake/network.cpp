@@ -90,7 +90,7 @@ void Fabric::observe(LinkId link, const Frame& frame) {
     for (const auto& observer : on_local) observer(from, frame);
   } else if (frame.kind == static_cast<uint8_t>(FrameKind::kRequest)) {
     for (const auto& observer : on_request) observer(from, to, frame);
-  } else if (frame.kind != static_cast<uint8_t>(FrameKind::kProgress)) {
+  } else if (frame.kind < static_cast<uint8_t>(FrameKind::kProgress)) {
     const auto request = end(link).requests.extract(frame.call);
     if (request.empty() || frame.kind != static_cast<uint8_t>(FrameKind::kReply)) return;
     for (const auto& observer : on_reply) observer(from, request.mapped(), frame);

@@ -1,4 +1,4 @@
-"""Runs whose folders were copied, removed or archived, and which the pool takes for each other."""
+"""Runs whose folders were copied, removed or archived are not taken for each other."""
 
 import contextlib
 import shutil
@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 
 import tidepool
-from open_bugs.expecting import expect, open_bug
 from support.processes import wait_until
 from support.writing import save
 
@@ -60,14 +59,13 @@ def copy_spin_up(pool):
     shutil.copytree(pool.store / "jet/spin", pool.dir / "copy").rename(pool.store / "jet/exp")
 
 
-def happens(condition, seconds=30):
+def happens(condition, seconds=4):
     deadline = time.monotonic() + seconds
     while not (value := condition()) and time.monotonic() < deadline:
         time.sleep(0.1)
     return value
 
 
-@open_bug("copies are told apart only by the numbers of their links")
 def test_a_longer_copy_does_not_join_a_removed_one(pool, tmp_path):
     spin_up(pool, [0, 1])
     copy_spin_up(pool)
@@ -82,10 +80,9 @@ def test_a_longer_copy_does_not_join_a_removed_one(pool, tmp_path):
             send(sim, [3, 4, 5, 6])
         pool.run("close", "jet", "--run", "exp")
         steps = sorted(int(file.name) for file in pool.store.glob("jet/exp/manifests/0*"))
-        expect(steps == list(range(7)), f"all steps were saved, but the store has {steps}")
+        assert steps == list(range(7)), f"all steps were saved, but the store has {steps}"
 
 
-@open_bug("packs and manifests go by the uid, which a copy shares")
 def test_a_removed_run_publishes_nothing_into_a_fresh_copy(pool, tmp_path):
     spin_up(pool, [0, 1])
     copy_spin_up(pool)
@@ -98,10 +95,14 @@ def test_a_removed_run_publishes_nothing_into_a_fresh_copy(pool, tmp_path):
     (away / "jet/exp").rename(tmp_path / "removed")
     shutil.copytree(away / "jet/spin", away / "jet/exp")
     away.rename(pool.store)
-    expect(not happens(lambda: any(pool.store.glob("jet/exp/manifests/0*3"))), "the copy has got step 3")
+    pool.down()  # Which publishes all that it can.
+    assert not any(pool.store.glob("jet/exp/*/0*3")), "the copy has got files of step 3"
+    shutil.rmtree(pool.store / "jet/exp")
+    (tmp_path / "removed").rename(pool.store / "jet/exp")
+    pool.up(*NEVER_IDLE).run("close", "jet", "--run", "exp")
+    assert list(tidepool.results(pool.file).run("jet", "exp")[3]["u"][:]) == [3, 3]
 
 
-@open_bug("without the store, the pool's newest run of the name is closed")
 def test_close_spares_an_archived_namesake_while_the_store_is_down(pool, tmp_path):
     home = pool.store / "jet/r"
     for archive in "first", "second":
@@ -116,9 +117,6 @@ def test_close_spares_an_archived_namesake_while_the_store_is_down(pool, tmp_pat
         away.rename(pool.store)
     home.rename(tmp_path / "first")
     (tmp_path / "second").rename(home)
-    try:
-        with job(pool, "r") as sim:
-            send(sim, [0], [1])
-    except tidepool.Closed as error:
-        expect(False, str(error))
+    with job(pool, "r") as sim:
+        send(sim, [0], [1])
     assert list(tidepool.results(pool.file).run("jet", "r").wait(0, timeout=60)["u"][:]) == [0, 0]

@@ -1,5 +1,6 @@
 """Runs and their ledgers after a loss, a restore, an upgrade or an outage of etcd."""
 
+import errno
 import os
 import shutil
 import socket
@@ -7,14 +8,18 @@ import subprocess
 import sys
 import time
 
+import pytest
+
 import tidepool
 from cli.test_killed_release import OLD, unpacked
 from faults.rig.members import HELPER_PORT
 from faults.rig.shim import Call, Shim
-from open_bugs.expecting import expect, expect_soon, open_bug
+from support.bucket import serve_bucket
 from support.build import run_program
-from support.processes import wait_until
+from support.etcd import set_space_alarm
+from support.processes import kill_and_wait, wait_until
 from support.sized_runs import KIB, Noise, steps_of, write_step
+from support.small_run import assert_published, open_run, save
 from support.writing import published
 
 TIME_OPEN = """
@@ -26,7 +31,6 @@ os._exit(0)
 """
 
 
-@open_bug("nothing but the writer's connection checks that numbers rise")
 def test_whole_steps_stay_in_order_after_forget_has_left_a_gap(make_site, connect):
     site = make_site(6)
     sim = connect(site.file).open("jet", writer=0, writers=1)
@@ -47,18 +51,16 @@ def test_whole_steps_stay_in_order_after_forget_has_left_a_gap(make_site, connec
         assert steps_of(site) == [10]
         return
     wait_until(lambda: len(steps_of(site)) >= 3, what="the saved steps")
-    expect(steps_of(site) == sorted(steps_of(site)), steps_of(site))
+    assert steps_of(site) == sorted(steps_of(site)), steps_of(site)
 
 
-@open_bug("only `migrate` notes the runs that an earlier release parked")
 def test_status_lists_the_unpublished_runs_of_a_stopped_pool_that_was_upgraded(tmp_path):
     with unpacked(tmp_path, "stopped", "cbc8131") as cluster:
         cluster.restore_etcd(cluster.dir / "backup")
         cluster.start(*OLD)
-        expect_soon(lambda: cluster.status()["simulations"], 8, "the run to be listed")
+        wait_until(lambda: cluster.status()["simulations"], 8, "the run to be listed")
 
 
-@open_bug("a member counts as alive while anything listens at its address")
 def test_a_member_that_restarts_while_etcd_is_down_is_replaced(make_site, connect):
     site = make_site(5)
     run = Noise(connect(site.file), 1, KIB)
@@ -72,10 +74,9 @@ def test_a_member_that_restarts_while_etcd_is_down_is_replaced(make_site, connec
     time.sleep(6)
     run.save(1)
     second.kill()
-    expect(not run.is_refused(2, 0, "", 8), tidepool.last_error())
+    assert not run.is_refused(2, 0, "", 8), tidepool.last_error()
 
 
-@open_bug("`up` gives new helpers the ids of the lost ones")
 def test_a_run_goes_on_in_a_local_pool_whose_helpers_are_restored_from_before_it(
         make_pool, connect, tmp_path):
     pool = make_pool()
@@ -95,10 +96,9 @@ def test_a_run_goes_on_in_a_local_pool_whose_helpers_are_restored_from_before_it
             pool.run("forget", helper["id"], check=False)
         return not run.is_refused(1, 0, "", 0)
 
-    expect_soon(forget_and_send, 12, "a block to be saved")
+    wait_until(forget_and_send, 12, "a block to be saved")
 
 
-@open_bug("a holder posts the epoch that it last knew")
 def test_runs_that_finished_and_were_archived_while_etcd_was_down_do_not_return(make_site):
     site, names = make_site(8), [f"r{number}" for number in range(24)]
     site.etcd[0].kill()
@@ -115,11 +115,11 @@ def test_runs_that_finished_and_were_archived_while_etcd_was_down_do_not_return(
     site.etcd[0].start()
     wait_until(lambda: not site.status("--brief")["view_doubt"], 60, "etcd")
     time.sleep(5)
-    expect_soon(lambda: not any(run["ledger"] for run in site.status("--brief")["simulations"]), 5,
-                "the pool to let the runs go")
+    wait_until(lambda: not any(run["ledger"] for run in site.status("--brief")["simulations"]), 5,
+               "the pool to let the runs go")
 
 
-@open_bug("the check that follows is refused, and wakes no run")
+@pytest.mark.xfail(strict=True, reason="the check that follows wakes no run")
 def test_open_is_quick_if_its_run_is_parked_meanwhile(make_pool, tmp_path):
     pool, shim = make_pool(3, "--idle-time", 1), Shim(tmp_path / "rule")
     shim.set(Call.REQUEST, "<82>", delay_s=60)  # The CHECK that follows OPEN.
@@ -131,9 +131,88 @@ def test_open_is_quick_if_its_run_is_parked_meanwhile(make_pool, tmp_path):
             wait_until(lambda: run.state() == "idle", what="the run to be parked")
         finally:
             shim.clear()
-        expect((took := float(job.stdout.readline())) < 2.8, f"it took {took:.1f} s")
+        assert (took := float(job.stdout.readline())) < 2.8, f"it took {took:.1f} s"
 
 
 def listens(site, helper):
     with socket.socket() as probe:
         return probe.connect_ex((site.network.address(helper.host), HELPER_PORT)) == 0
+
+
+def test_down_outlasts_many_unpublished_steps_in_a_slow_bucket(make_pool, connect, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", bucket.location)
+        run = Noise(connect(pool.file), 2, 4)
+        for step in range(200):
+            run.put(step)
+        run.sim.flush(timeout=60)
+        pool.down()
+        pool.up()
+        Noise(connect(pool.file), 2, 4).save(0)
+        bucket.before_answer = lambda *_: time.sleep(0.05)
+        done = pool.run("down", "--timeout", 5, check=False)
+        pool.kill()
+        assert done.returncode == 0, done.stderr
+
+
+def test_new_connections_send_after_a_full_etcd_has_let_the_leases_lapse(cluster, connect):
+    Noise(connect(cluster.file), 1, KIB).save(0)
+    set_space_alarm(cluster.etcd.call, True)
+    for lease in cluster.etcd.call("lease/leases", {})["leases"]:  # As a stall of over 5 s does.
+        cluster.etcd.call("lease/revoke", lease)
+    time.sleep(4)
+    run = Noise(connect(cluster.file), 1, KIB)
+    assert not run.is_refused(1, 0, "known to be active", 5), tidepool.last_error()
+
+
+def test_a_run_that_returns_without_what_was_put_aside_keeps_no_helper(pool, tmp_path):
+    save(open_run(pool.file, run="r"), 0)
+    assert_published(pool.store, [0])
+    (pool.store / "jet/r").rename(tmp_path / "archive")
+    pool.down()
+    shutil.rmtree(pool.store / ".removed")
+    pool.up(3, "--idle-time", 1)
+    wait_until(lambda: not pool.status()["simulations"] and any(pool.store.glob(".removed/*/*/*/epochs/0*")),
+               what="the run to leave the pool")
+    shutil.rmtree(pool.store / ".removed")
+    (tmp_path / "archive").rename(pool.store / "jet/r")
+    sim = open_run(pool.file, run="r")
+    assert pool.run("down", "--timeout", 5, check=False).returncode == 0, f"helpers cannot leave {sim}"
+    pool.up()
+    for helper in pool.ledger("jet"):
+        wait_until(lambda: pool.run("forget", helper, check=False).returncode == 0, 30, "`forget`")
+    pool.run("close", "jet", "--run", "r")
+    assert_published(pool.store, [0])
+
+
+@pytest.mark.parametrize("since_its_last_step", ["moved", "parked"])
+def test_a_live_run_of_whole_steps_opens_without_the_store(make_site, connect, since_its_last_step):
+    site = make_site(6)
+    write_step(connect(site.file).open("jet", writer=0, writers=1), 0)
+    published(site, "jet", 0)
+    wait_until(lambda: site.status()["simulations"][0]["published"], what="the ledger to hear of it")
+    if since_its_last_step == "parked":
+        site.drain(site.running())
+        site.grow(6)
+        connect(site.file).open("jet", writer=0, writers=1)
+    site.drain(site.ledger_members("jet"))
+    for helper in site.running():
+        helper.shim.set(Call.ANY_FILE | Call.STAT, site.store, error=errno.EIO)
+    write_step(connect(site.file, open_timeout=10).open("jet", writer=0, writers=1), 1)
+
+
+def test_a_run_with_a_lost_block_can_be_closed_after_down_and_up(make_pool, connect, tmp_path):
+    pool = make_pool(3)
+    run = Noise(connect(pool.file), 2, KIB)
+    away = pool.store.rename(tmp_path / "away")
+    run.save(0, [0, 1])
+    kill_and_wait(pool.helper_pids().values())
+    for segment in pool.dir.glob("helpers/*/records/*.seg"):
+        segment.unlink()
+    away.rename(pool.store)
+    pool.up()
+    wait_until(lambda: "lost: no copy" in pool.run("status").stdout, 60, "the loss to be proved")
+    pool.down()
+    pool.up().run("close", "jet")
+    assert "lost: no copy" in pool.run("status").stdout
+    pool.down()
