@@ -6,4 +6,6 @@
 
 **Cause.** `take_ended_stalls` has the clock 0 for a helper that it has not heard.
 
-**Not fixed.** It has no test yet.
+**Fix.** A helper that is heard for the first time brings only the stalls that ended since the dashboard's first look.
+
+**Test.** `Board.AHelperThatIsHeardLateBringsNoStallFromBeforeTheDashboardBegan`.

@@ -6,4 +6,6 @@
 
 **Cause.** The page treats a text as an array of bytes.
 
-**Not fixed.** `test_the_page_gives_no_mean_of_a_text` is expected to fail.
+**Fix.** The page shows the text, by the code that `show` uses.
+
+**Test.** `test_the_page_gives_no_mean_of_a_text`.

@@ -6,4 +6,6 @@
 
 **Cause.** The step's panel takes level 0's figures, and does not name the level.
 
-**Not fixed.** `test_the_page_does_not_pass_off_level_0_as_a_refined_field` is expected to fail.
+**Fix.** Each level has its heading, statistics and pictures.
+
+**Test.** `test_the_page_does_not_pass_off_level_0_as_a_refined_field`.

@@ -6,4 +6,6 @@
 
 **Cause.** A full quota raises an alert only while a rank waits.
 
-**Not fixed.** It has no test yet.
+**Fix.** The page has an alert for each user whose stored bytes have reached the quota. `status` measures no usage, so it still speaks only while ranks wait.
+
+**Test.** `test_a_user_at_the_quota_needs_attention`.

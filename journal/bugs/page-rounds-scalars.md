@@ -6,4 +6,6 @@
 
 **Cause.** It shows a scalar as rounded statistics over all components.
 
-**Not fixed.** `test_the_page_shows_every_digit_of_an_integer_scalar` is expected to fail.
+**Fix.** The server sends a scalar as the text that `show` prints, so JavaScript never rounds it. A vector or complex field has statistics of its magnitude and of each part.
+
+**Test.** `test_the_page_shows_a_scalar_as_it_is`, `test_the_page_keeps_components_apart`.

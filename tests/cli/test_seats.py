@@ -44,7 +44,7 @@ def test_status_names_the_writers_that_have_not_ended_a_step(shared_pool):
             {"step": 41, "saved": 1, "missing": {"writers": [1]}, "problem": None, "at_fault": {}}]
         text = shared_pool.run("status").stdout
         assert "1 published, up to step 7" in text
-        assert "step 41: 1 of 2 writers have ended it; missing writers 1" in text
+        assert "step 41: 1 of 2 writers have ended it; missing writer 1\n" in text
         end(second.step(41))
 
 

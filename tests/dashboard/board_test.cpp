@@ -213,6 +213,39 @@ TEST(Board, AFigureThatIsUnknownIsNotZero) {
   EXPECT_EQ(last_sample()["bytes_per_s"], 0);
 }
 
+TEST(Board, AHelperThatIsHeardLateBringsNoStallFromBeforeTheDashboardBegan) {
+  Board board;
+  TrafficLog helper;
+  helper.saved(kJet, 1, 26s, Instant(100s));
+  board.take(survey_at(110s, {std::nullopt}), 0);
+  helper.saved(kJet, 2, 3s, Instant(111s));
+  const Instant now(112s);
+  board.take(
+      survey_at(112s, {HelperReport{.runs = helper.totals(now), .clock_ms = TrafficLog::clock_ms(now)}}), 0);
+  EXPECT_EQ(board.samples().back().stall_seconds.known(), 3);
+}
+
+TEST(Board, ACauseNamesAHelperAndNotItsAddress) {
+  Board board;
+  scaling::Survey survey = survey_at(0s, {HelperReport(), HelperReport()});
+  survey.pool.helpers[1].address = "node:70";
+  survey.reports[0]->senders = {{{1, 1, {{kJet, 9000, "node:70: it is late"}}}}};
+  board.take(survey, 0);
+  EXPECT_THAT(board.alerts(), testing::Contains(HasSubstr("waited 9 s: helper h1: it is late")));
+}
+
+TEST(Board, AnUnendedStepIsAnAlertOnceItsWritersHaveGone) {
+  Board board;
+  scaling::Survey survey = survey_at(0s, {HelperReport{.runs = {{.run = kJet, .blocks = 2}}}});
+  survey.pool.runs = {{.id = kJet}};
+  board.take(survey, 0);
+  RunStatus status{.complete_steps = 0};
+  status.declaration.writers = 1;
+  board.take(kJet, status);
+  EXPECT_THAT(board.alerts(),
+              testing::Contains(HasSubstr("have gone, and the next step lacks the arrays of 1 writer")));
+}
+
 TEST(Board, InAStoreOutageEndedRunsAreNoAlertsAndTheStallComesFirst) {
   const RunId ended{"a", "0"};
   const RunId crashed{"b", "0"};

@@ -204,4 +204,4 @@ def test_the_fields_of_whole_steps_come_and_go(pool, browser):
         await_text(browser, "#step", "not in this step")
         assert text_of(browser, "#step-name") == "Step 77"
         browser.find_element(By.CSS_SELECTOR, "#field [value=dt]").click()
-        await_text(browser, "#step", "Mean\n5")
+        await_text(browser, "#step", "5 (float64)")

@@ -6,6 +6,7 @@
 #include "results/reader/describe.hpp"
 #include "results/reader/figures.hpp"
 #include "results/reader/quantiles.hpp"
+#include "results/reader/value_text.hpp"
 
 namespace tp::cli::show_command {
 namespace {
@@ -68,18 +69,6 @@ void print_published(const FieldSpec& spec, const FieldResult& field) {
   }
 }
 
-Result<> print_value(const Step& step, const FieldResult& field) {
-  const FieldSpec& spec = step.spec(field);
-  if (step.outline().entry(field.field).kind == ArrayKind::kText)
-    return step.text(spec.name).map([](const std::string& text) { fmt::print("{}", quoted_text(text)); });
-  return with_scalar(spec.dtype, [&]<class T>(T /*zero*/) {
-    std::vector<T> values(components_of(spec.dtype));
-    return step.read(field, spec.domain(), std::as_writable_bytes(std::span(values))).map([&] {
-      fmt::print("{} ({})", fmt::join(values, ", "), type_text(spec.dtype));
-    });
-  });
-}
-
 Result<> print_field(const Step& step, const FieldResult& field) {
   const FieldSpec& spec = step.spec(field);
   const StepFields::Entry& entry = step.outline().entry(field.field);
@@ -91,8 +80,8 @@ Result<> print_field(const Step& step, const FieldResult& field) {
     return {};
   }
   fmt::print("{}: ", spec.name);
-  return print_value(step, field).map([&] {
-    fmt::print("{}\n", spec.units.empty() ? "" : ", in " + spec.units);
+  return value_text(step, field).map([&](const std::string& value) {
+    fmt::print("{}{}\n", value, spec.units.empty() ? "" : ", in " + spec.units);
     print_attributes(spec.attributes);
   });
 }

@@ -65,12 +65,16 @@ Result<StatusReport> gather(const PoolFile& pool, const Options& options) {
   if (!options.brief && pool.credentials.user.empty()) {
     Result<ServiceHealth> services = client.check_services();
     report.checkup = {client.reports_of(report.pool), std::move(services)};
-    for (const auto& [id, figures] : figures_of(report.checkup->reports)) {
+    std::map<RunId, RunFigures> all = figures_of(report.checkup->reports);
+    for (const auto& [id, figures] : all) {
       const bool is_wanted = options.simulation.empty() || id.name == options.simulation;
       if (is_wanted && figures.may_wait() && std::ranges::count(report.pool.runs, id, &RunSummary::id) == 0)
         report.pool.runs.push_back({id});
     }
     add_statuses(client, report);
+    for (size_t i = 0; i < report.runs.size(); ++i) {
+      if (report.runs[i]) add_unended_step(*report.runs[i], all[report.pool.runs[i].id]);
+    }
   }
   return report;
 }

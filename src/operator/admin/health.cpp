@@ -26,6 +26,7 @@ void add_traffic(RunFigures& run, const RunTraffic& traffic) {
     if (std::exchange(run.newest_step, traffic.newest_step) != traffic.newest_step) run.newest_stall.reset();
     run.newest_stall = std::max(run.newest_stall.value_or(0), seconds_in(traffic.recent_wait_ms));
   }
+  if (traffic.blocks > 0) run.staged_step = std::max(run.staged_step, std::optional(traffic.newest_step));
   if (!traffic.stalls.empty())
     run.worst_stall = std::max(run.worst_stall, seconds_in(traffic.stalls[0].waited_ms));
   if (traffic.steps_published > 0 && traffic.published_step >= run.published_step) {
@@ -99,6 +100,15 @@ void add_senders(std::map<RunId, RunFigures>& runs, const HelperReports& reports
   }
 }
 
+// Senders know helpers only by their addresses.
+void name_helpers(std::string& cause, const PoolStatus& pool) {
+  for (const HelperStatus& helper : pool.helpers) {
+    const size_t at =
+        helper.address.empty() ? std::string::npos : (' ' + cause).find(' ' + helper.address + ": ");
+    if (at != std::string::npos) cause.replace(at, helper.address.size(), "helper " + helper.id);
+  }
+}
+
 void add_absent_members(std::map<RunId, RunFigures>& runs, const HelperReports& reports,
                         const PoolStatus& pool) {
   std::set<HelperId> heard;
@@ -145,7 +155,19 @@ std::map<RunId, RunFigures> figures_of(const HelperReports& reports, const PoolS
   }
   add_senders(runs, reports);
   add_absent_members(runs, reports, pool);
+  for (auto& [id, run] : runs) {
+    if (!run.blocked_by.empty()) name_helpers(run.blocked_by, pool);
+  }
   return runs;
+}
+
+void add_unended_step(RunStatus& status, const RunFigures& figures) {
+  if (status.declaration.writers == 0 || status.closed || !status.open_steps.empty() ||
+      figures.staged_step < status.published || (status.last && *status.last < status.published))
+    return;
+  OpenStep& step = status.open_steps.emplace_back(OpenStep{.step = status.published});
+  for (const Slot slot : status.declaration.slots_in(step.step)) step.missing.push_back(slot);
+  status.open_step_count = 1;
 }
 
 std::string_view state_name(Condition state) {
@@ -168,9 +190,12 @@ RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<R
       status != nullptr && !*status && is_due_to_outage(run, status->error(), store_failing);
   if (is_hidden) status = nullptr;
   const RunStatus* read = status != nullptr && *status ? &**status : nullptr;
-  const OpenStep* oldest = read != nullptr && !read->open_steps.empty() ? &read->open_steps.front() : nullptr;
   const RunBacklog& backlog = figures.backlog;
   const bool is_stored = run.ledger.empty();
+  // Writers that are still there may take as long as they like to end a step.
+  const auto counts = [&](const OpenStep& step) { return is_stored || step.saved > 0; };
+  const OpenStep* oldest =
+      read != nullptr && std::ranges::any_of(read->open_steps, counts) ? &read->open_steps.front() : nullptr;
   RunHealth health{figures.running() ? Condition::kRunning : Condition::kIdle};
   if (is_hidden) health.state = Condition::kUnknown;
   if (run.closed) health.state = Condition::kClosed;

@@ -17,8 +17,9 @@ struct RunFigures {
   std::optional<double> newest_stall;  // The longest wait among that step's saved blocks.
   double blocked = 0;                  // The longest among blocks that are not saved yet.
   std::string blocked_by;
-  std::string doubt;       // Why ranks may wait, or wait longer, unknown to the pool.
-  double worst_stall = 0;  // Of the last minute, ended or not.
+  std::string doubt;                     // Why ranks may wait, or wait longer, unknown to the pool.
+  double worst_stall = 0;                // Of the last minute, ended or not.
+  std::optional<StepIndex> staged_step;  // The newest of which a block or a part has come.
   StepIndex published_step = 0;
   std::optional<double> published_lag;  // From that step's last block until it was visible.
   RunBacklog backlog;
@@ -33,6 +34,9 @@ struct RunFigures {
 };
 
 std::map<RunId, RunFigures> figures_of(const HelperReports& reports, const PoolStatus& pool = {});
+
+// A ledger knows nothing of a whole step until a writer ends it. This adds one of which only parts have come.
+void add_unended_step(RunStatus& status, const RunFigures& figures);
 
 // The worst first. Those before kRunning need attention.
 enum class Condition : uint8_t {

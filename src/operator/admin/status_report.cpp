@@ -34,7 +34,8 @@ BlocksByField by_field(const Declaration& declaration, const std::vector<Slot>& 
 // The step after the last published one is worth showing only if it has begun, or holds up later ones.
 std::span<const OpenStep> begun_steps(const RunStatus& run) {
   const std::vector<OpenStep>& steps = run.open_steps;
-  if (steps.size() == 1 && steps[0].saved == 0 && steps[0].problem.empty()) return {};
+  if (run.declaration.writers == 0 && steps.size() == 1 && steps[0].saved == 0 && steps[0].problem.empty())
+    return {};
   return steps;
 }
 
@@ -253,6 +254,7 @@ std::string_view state_name(HelperState state) {
 }
 
 std::string describe_blocks(const Declaration& declaration, const std::vector<Slot>& slots) {
+  if (declaration.writers > 0 && slots.size() == 1) return fmt::format("writer {}", slots[0]);
   return describe(by_field(declaration, slots));
 }
 

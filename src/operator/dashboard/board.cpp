@@ -60,9 +60,13 @@ RunHealth RunBoard::health() const {
   return judge(summary, figures, &read, store_failing);
 }
 
+StepIndex RunBoard::published() const {
+  return std::max<StepIndex>({status ? status->published : 0, figures.backlog.published, stored.published});
+}
+
 void Board::take(scaling::Survey survey, int64_t unix_ms) {
   error_.clear();
-  if (!surveyed_) first_unix_ms_ = unix_ms;
+  if (!surveyed_) std::tie(first_unix_ms_, first_survey_) = std::pair(unix_ms, survey.when);
   survey_ = std::move(survey);
   const scaling::Activity activity = meter_.advance(survey_);
   std::map<RunId, RunFigures> figures = figures_of(survey_.reports, survey_.pool);
@@ -208,9 +212,12 @@ std::map<RunId, EndedStall> Board::take_ended_stalls() {
     const std::optional<HelperReport>& report = survey_.reports[i];
     clocks_ms[helper] = report ? report->clock_ms : clocks_ms_[helper];
     if (!report || !surveyed_) continue;
+    const auto watched_ms = static_cast<uint64_t>(to_ms(survey_.when - first_survey_));
+    const uint64_t since_ms = clocks_ms_[helper] > 0
+                                  ? clocks_ms_[helper]
+                                  : report->clock_ms - std::min(report->clock_ms, watched_ms);
     for (const RunTraffic& traffic : report->runs) {
-      const auto stall =
-          std::ranges::lower_bound(traffic.stalls, clocks_ms_[helper], {}, &EndedStall::clock_ms);
+      const auto stall = std::ranges::lower_bound(traffic.stalls, since_ms, {}, &EndedStall::clock_ms);
       if (stall == traffic.stalls.end()) continue;
       longest[traffic.run] = std::ranges::max(longest[traffic.run], *stall, {}, &EndedStall::waited_ms);
     }
@@ -299,6 +306,7 @@ void Board::take(const RunId& id, Result<RunStatus> status) {
   run.changed_since_check = !status && !run.summary.closed;
   run.status_error = status ? std::nullopt : std::optional(status.error());
   if (!status) return;
+  add_unended_step(*status, run.figures);
   if (!run.has_open_step() || run.status->published != status->published)
     run.oldest_open_since = survey_.when;
   if (!run.volume) run.volume = Volume{.next_step = is_new(*status) ? 0 : status->published};
@@ -309,6 +317,10 @@ void Board::take(const RunId& id, Result<RunStatus> status) {
 void Board::take(const RunBoard& counted, const Volume& volume) {
   const auto run = runs_.find(counted.summary.id);
   if (run != runs_.end() && run->second.status) run->second.volume = volume;
+}
+
+void Board::take(const RunId& id, const StoredSteps& steps) {
+  if (const auto run = runs_.find(id); run != runs_.end()) run->second.stored = steps;
 }
 
 std::vector<RunBoard> Board::runs_to_count() const {

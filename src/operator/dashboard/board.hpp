@@ -43,12 +43,19 @@ struct Blockage {
   std::map<std::string, int> looks_by_cause;
 };
 
+// What a listing of the store has shown of a run.
+struct StoredSteps {
+  StepIndex published = 0;
+  StepIndex deleted = 0;
+};
+
 struct RunBoard {
   RunSummary summary;
   scaling::RunActivity totals;  // What helpers have reported as staged, which may not be all.
   // From step 0 for a run that was declared shortly before it appeared, and after the first survey. Otherwise
   // from its first status.
   std::optional<Volume> volume;
+  StoredSteps stored;
   RunFigures figures;
   Blockage blockage;
   std::map<StepIndex, double> stalls;  // Of the most recent steps.
@@ -63,6 +70,8 @@ struct RunBoard {
 
   [[nodiscard]] bool has_open_step() const { return status && !status->open_steps.empty(); }
   [[nodiscard]] RunHealth health() const;
+  // Deleted ones too. A ledger that is held up learns of its steps late, or cannot be read at all.
+  [[nodiscard]] StepIndex published() const;
 };
 
 class Board {
@@ -82,6 +91,8 @@ class Board {
   [[nodiscard]] std::vector<RunBoard> runs_to_count() const;
   // For one of those, which may have left the board since.
   void take(const RunBoard& counted, const Volume& volume);
+
+  void take(const RunId& id, const StoredSteps& steps);
 
   [[nodiscard]] const std::string& error() const { return error_; }
   [[nodiscard]] const Result<ServiceHealth>& services() const { return services_; }
@@ -103,7 +114,7 @@ class Board {
   RunBoard& entry(const RunId& id);
   [[nodiscard]] bool is_new(const RunStatus& run) const;
   void take_figures(RunBoard& run, RunFigures now, const EndedStall& ended, Sample& sample);
-  // The longest of each run since its helpers were last heard.
+  // The longest of each run since its helpers were last heard, or else since the first survey.
   std::map<RunId, EndedStall> take_ended_stalls();
 
   scaling::Meter meter_;
@@ -111,7 +122,8 @@ class Board {
   std::string error_ = "it has not been asked yet";
   Result<ServiceHealth> services_;
   bool surveyed_ = false;
-  int64_t first_unix_ms_ = 0;               // Of the first survey.
+  int64_t first_unix_ms_ = 0;  // Of the first survey.
+  Instant first_survey_;
   std::map<HelperId, uint64_t> clocks_ms_;  // In each helper's last report.
   std::deque<Sample> samples_;
   std::map<HelperId, std::string> marks_;

@@ -36,6 +36,16 @@ StoreReading read_store(const std::unique_ptr<AdminClient>& client, bool lists, 
   return reading;
 }
 
+Result<StoredSteps> list_stored(const Reader& reader, const RunId& id) {
+  const Result<Run> run = reader.run(id.name, id.run);
+  if (!run) return fail(run.error());
+  if (!id.finds(run->id())) return fail(Code::kNotFound, "another run has its name");
+  return list_steps(run->store(), run->info()).map([](const std::vector<StepState>& steps) {
+    return StoredSteps{static_cast<StepIndex>(steps.size()),
+                       static_cast<StepIndex>(std::ranges::count(steps, StepState::kDeleted))};
+  });
+}
+
 // One thread refreshes the board. Others wait for the store, so a slow store never delays the news of a
 // stall. None holds the lock while it waits.
 class Watcher {
@@ -82,6 +92,26 @@ class Watcher {
       const Result<Reader> reader = Reader::open(store, /*throttling_limit=*/{});
       for (const RunBoard& run : runs) count(run, reader, stop);
       lock.lock();
+    }
+  }
+
+  // Only the store knows which steps have been deleted.
+  void keep_listing(const std::stop_token& stop, const std::string& store, Duration least_rest) {
+    std::condition_variable_any stopped;
+    for (std::unique_lock lock(mutex_); !stop.stop_requested();) {
+      std::vector<RunId> runs;
+      for (const auto& [id, run] : board_.runs()) runs.push_back(id);
+      lock.unlock();
+      const Instant began = Instant::clock::now();
+      const Result<Reader> reader = Reader::open(store, /*throttling_limit=*/{});
+      for (size_t i = 0; reader && i < runs.size() && !stop.stop_requested(); ++i) {
+        const Result<StoredSteps> steps = list_stored(*reader, runs[i]);
+        const std::lock_guard taking(mutex_);
+        if (steps) board_.take(runs[i], *steps);
+      }
+      lock.lock();
+      stopped.wait_for(lock, stop, std::max(least_rest, kRestAfterASurvey * (Instant::clock::now() - began)),
+                       [] { return false; });
     }
   }
 
@@ -166,7 +196,8 @@ Result<> serve(const Options& options, const std::function<void(const std::strin
   if (!key) return fail(key.error());
   Result<scaling::Surveyor> surveyor = scaling::Surveyor::open(options.pool_file);
   if (!surveyor) return fail(surveyor.error());
-  UsageWatch usage(pool->store, kLooksBetweenMeasurements * from_seconds(options.interval_seconds));
+  const Duration rest = kLooksBetweenMeasurements * from_seconds(options.interval_seconds);
+  UsageWatch usage(pool->store, rest);
   Watcher watcher;
   watcher.refresh(*surveyor, true);
 
@@ -184,6 +215,8 @@ Result<> serve(const Options& options, const std::function<void(const std::strin
   const Result<int> port = server.start(options.host, options.port);
   if (!port) return fail(port.error());
   const std::jthread counter([&](const std::stop_token& stop) { watcher.keep_counting(stop, pool->store); });
+  const std::jthread lister(
+      [&](const std::stop_token& stop) { watcher.keep_listing(stop, pool->store, rest); });
   on_serving(fmt::format("http://{}:{}/#key={}", host, *port, key_to_hex(*key)));
   while (!stops_within(from_seconds(options.interval_seconds))) watcher.refresh(*surveyor);
   return {};

@@ -29,6 +29,8 @@ void add_progress(Json& json, const RunBoard& run) {
   const RunStatus& status = *run.status;
   const Declaration& declaration = status.declaration;
   json["published"] = status.published;
+  if (run.has_open_step() && status.open_steps.back().saved == 0)
+    json["lacking_s"] = Board::waiting_seconds(run);
   json["open_count"] = status.open_step_count;
   for (const OpenStep& step : status.open_steps) {
     const std::optional<int64_t> number = step.number(declaration);
@@ -59,6 +61,7 @@ Json live_run_json(const RunBoard& run) {
             {"open", Json::array()}};
   json.update(health_json(run.figures, health));
   for (const auto& [step, stall] : run.stalls) json["stalls_s"].push_back(stall);
+  if (run.status || run.published() > 0) json["steps"] = run.published() - run.stored.deleted;
   if (run.status) add_progress(json, run);
   return json;
 }

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "results/reader/describe.hpp"
+#include "results/reader/value_text.hpp"
 
 namespace tp::dashboard {
 namespace {
@@ -11,6 +12,13 @@ namespace {
 std::string value_of(const Query& query, const std::string& name) {
   const auto found = query.find(name);
   return found == query.end() ? "" : found->second;
+}
+
+template <class T>
+std::optional<T> number_in(const std::string& text) {
+  T number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  return error == std::errc() && end == text.data() + text.size() ? std::optional(number) : std::nullopt;
 }
 
 Result<Run> find_run(const Reader& reader, const Query& query) {
@@ -24,11 +32,8 @@ Result<Run> find_run(const Reader& reader, const Query& query) {
 
 // By index, because a step's number may be too large for JavaScript.
 Result<Step> find_step(const Reader& reader, const Query& query) {
-  const std::string text = value_of(query, "index");
-  StepIndex index = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), index);
-  if (error != std::errc() || end != text.data() + text.size() || index >= kMaxSteps)
-    return fail(Code::kInvalid, "index must be a step's position, from 0");
+  const StepIndex index = number_in<StepIndex>(value_of(query, "index")).value_or(kMaxSteps);
+  if (index >= kMaxSteps) return fail(Code::kInvalid, "index must be a step's position, from 0");
   return find_run(reader, query).and_then([&](const Run& run) {
     return run.numbering().find_number(index).and_then([&](const std::optional<int64_t>& number) {
       return number ? run.step(*number) : fail(Code::kNotFound, "the step is not published");
@@ -39,11 +44,28 @@ Result<Step> find_step(const Reader& reader, const Query& query) {
 // A whole step may have thousands of fields, so only this one's results are read.
 Result<Json> outline_with(const Step& step, const std::string& name) {
   Json json = describe_outline(step);
-  if (!step.id_of(name)) return json;
-  return step.field(name).map([&](const FieldResult* field) {
-    json["fields"][name].update(describe(step.spec(*field), *field));
-    return std::move(json);
+  const auto levels = step.load(step.outline().ids_of(name));
+  if (!levels) return fail(levels.error());
+  for (size_t depth = 0; depth < levels->size(); ++depth) {
+    const FieldResult& level = *(*levels)[depth];
+    Json& entry = depth == 0 ? json["fields"][name] : json["fields"][name]["finer"][depth - 1];
+    entry.update(describe(step.spec(level), level));
+    if (has_boxes(step.outline().entry(level.field).kind)) continue;
+    const Result<std::string> value = value_text(step, level);
+    if (!value) return fail(value.error());
+    entry["value"] = *value;
+  }
+  return json;
+}
+
+// The simulations that hold this one's windows.
+std::vector<std::string> windows_of(const Reader& reader, const std::string& name) {
+  std::vector<std::string> names = reader.simulations().value_or(std::vector<std::string>());
+  std::erase_if(names, [&](const std::string& other) {
+    const auto length = number_in<uint32_t>(other.substr(other.find_last_not_of("0123456789") + 1));
+    return !length || other != name_of_windows(name, *length);
   });
+  return names;
 }
 
 // A step that is lost counts, and then tells of its loss.
@@ -68,6 +90,7 @@ Result<std::string> run_json(const Reader& reader, const Query& query) {
     Json json = describe(run->info());
     json["published"] = present.size();
     json["kept"] = kept_ranges(present);
+    if (!present.empty() && json["kept"].empty()) json["windows"] = windows_of(reader, run->id().name);
     return json_text(json);
   });
 }
@@ -88,7 +111,7 @@ Result<std::string> picture_png(const Reader& reader, const Query& query) {
   if (!file.ends_with(".png")) return fail(Code::kInvalid, "file must name a PNG picture");
   const Result<Step> step = find_step(reader, query);
   if (!step) return fail(step.error());
-  return step->field(value_of(query, "field"))
+  return step->field(value_of(query, "field"), number_in<uint32_t>(value_of(query, "level")))
       .and_then([&](const FieldResult* field) { return step->attachment(*field, file); })
       .map([](const Buffer& bytes) {
         return std::string(reinterpret_cast<const char*>(bytes.data()), bytes.size());

@@ -4,7 +4,7 @@ import { byId, bytes, element, fact, recall, remember, seconds, update } from ".
 import { showHelpers } from "./helpers.js";
 import { nameOf, needsAttention, runsToShow, showChosenRun, showRuns } from "./runs.js";
 import { showSteps } from "./steps.js";
-import { showUsers } from "./users.js";
+import { quotaAlerts, showUsers } from "./users.js";
 
 const REFRESH_MS = 2000;
 const LATE_MS = 1500;  // The dashboard answers from memory.
@@ -32,7 +32,7 @@ function showTiles({ samples, helpers, runs, etcd, store, services_checked, fail
     service("etcd", etcd),
     service("Store", store),
     fact("Active helpers", samples.at(-1).active),
-    fact("Failures borne", `${bears.domains} of ${failures}`, bears.domains < failures ? "warning" : ""),
+    fact("Failures it can bear", `${bears.domains} of ${failures}`, bears.domains < failures ? "warning" : ""),
     fact("Running", runs.filter((run) => run.running).length),
     fact("In trouble", troubled, troubled ? "warning" : ""),
     fact("Worst stall, last minute", worst, unsure || stall > LONG_STALL_S ? "warning" : ""),
@@ -66,6 +66,7 @@ function showSimulations() {
 function showAlerts(alerts, stale) {
   const notice = byId("notice");
   update(notice, ...alerts.map((text) => element("li", "", text)));
+  update(byId("alert-count"), alerts.length > 1 ? `${alerts.length} alerts` : "");
   notice.hidden = alerts.length === 0;
   byId("calm").hidden = alerts.length > 0 || stale;
   document.body.classList.toggle("stale", stale);
@@ -76,7 +77,7 @@ async function refresh() {
   takeKeyFromAddress();
   const late = setTimeout(showAlerts, LATE_MS, ["The dashboard has not answered yet, so this is how the pool last was."], true);
   try {
-    pool = await getJson("pool").finally(() => clearTimeout(late));
+    [pool] = await Promise.all([getJson("pool"), showUsers()]).finally(() => clearTimeout(late));
   } catch (error) {
     const locked = error.status === 401;
     byId("sign-in").hidden = !locked;
@@ -86,11 +87,10 @@ async function refresh() {
   }
   byId("sign-in").hidden = true;
   document.querySelector("main").hidden = false;
-  showAlerts(pool.alerts, Boolean(pool.error));
+  showAlerts([...pool.alerts, ...quotaAlerts()], Boolean(pool.error));
   if (!pool.error) showTiles(pool);
   showPictures();
   showSimulations();
-  showUsers();
 }
 
 async function keepRefreshing() {

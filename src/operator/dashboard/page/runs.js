@@ -29,7 +29,7 @@ function cellsOf(run) {
   return [
     element("td", "", run.name, " ", element("span", "dim", run.run)),
     element("td", "", element("span", `chip ${TONES[run.state] ?? "quiet"}`, state)),
-    element("td", "number", run.published ?? "–"),
+    element("td", "number", run.steps ?? "–"),
     element("td", run.stall_s > LONG_STALL_S ? "number warning" : "number", stall),
     element("td", "", bars(run.stalls_s, 16)),
     element("td", "number", run.lag_s === null && run.backlog !== 0 ? "unknown" : seconds(run.lag_s)),
@@ -66,7 +66,7 @@ export function showRuns(shown, total, chosen, choose) {
 
 function openStep(step) {
   const cells = [...step.map].map((cell) => element("i", ["", "warning", "bad"][cell]));
-  const box = element("div", "open-step", element("b", "", `Step ${step.step}`),
+  const box = element("div", "open-step", element("b", "", step.step === "?" ? "The next step" : `Step ${step.step}`),
     ` is not published: ${step.saved} of ${step.blocks} ${step.of_writers ? "writers have ended it" : "blocks are saved"}`,
     element("div", "blocks", ...cells));
   if (step.missing) box.append(element("p", "", `Missing: ${step.missing}`));

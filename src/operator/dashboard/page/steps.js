@@ -15,8 +15,7 @@ let loading = null;  // The AbortController of the load that is under way.
 
 const withUnits = (text, units) => (units ? `${text} ${units}` : text);
 
-function statistics(result, units) {
-  const { analysis } = result;
+function statistics(analysis, units, ...more) {
   const invalid = analysis.nan_count + analysis.inf_count + analysis.fill_count;
   const deviation = typeof analysis.variance === "number" ? Math.sqrt(analysis.variance) : analysis.variance;
   const digits = digitsFor(analysis.min, analysis.max);
@@ -28,9 +27,8 @@ function statistics(result, units) {
     value("Mean", analysis.mean, digits), value("Deviation", deviation, 4),
     fact("Median", withUnits(error ? `${figure(median, digits)} ± ${figure(error * 1.05, 2)}` : figure(median, digits), units)),
     fact("Valid cells", analysis.count.toLocaleString("en")),
-    fact("Stored", `${bytes(result.stored_bytes)}, ${ratio(result.raw_bytes, result.stored_bytes)}`),
+    ...more,
   ];
-  if (analysis.magnitude) facts.push(fact("Largest magnitude", withUnits(figure(analysis.magnitude.max), units)));
   if (analysis.features?.status === "ok") facts.push(fact("Features", analysis.features.count.toLocaleString("en")));
   if (invalid) facts.push(fact("NaN, Inf or fill", invalid.toLocaleString("en")));
   const { counts, edges } = analysis.histogram;
@@ -59,15 +57,38 @@ async function picture(query, { name, kind, axis, range }, units, signal) {
     element("figcaption", "ends", element("span", "", `${kind} ${axis}`), element("span", "", span)));
 }
 
+const heading = (text) => element("h3", "", text);
+
+function componentName({ dtype, components }, i) {
+  if (!dtype.startsWith("complex")) return `Component ${i}`;
+  return `${i % 2 ? "Imaginary" : "Real"} part${components > 1 ? ` of component ${i >> 1}` : ""}`;
+}
+
+// Figures over all the components together would be those of no quantity.
+function summaries(result) {
+  const { analysis, units } = result;
+  const stored = fact("Stored", `${bytes(result.stored_bytes)}, ${ratio(result.raw_bytes, result.stored_bytes)}`);
+  if (!analysis.magnitude) return [statistics(analysis, units, stored)];
+  return [heading("Magnitude"), statistics({ ...analysis, ...analysis.magnitude }, units, stored),
+    ...analysis.components.flatMap((part, i) => [heading(componentName(result, i)), statistics(part, units)])];
+}
+
 async function describeField(query, result, signal) {
   if (!result) return [element("p", "dim", "This field is not in this step.")];
-  const { pictures } = result.analysis;
-  const { units } = listed.writers ? result : listed.fields[query.field];
+  if (result.value) return [element("p", "value", result.value + (result.units ? `, in ${result.units}` : ""))];
+  const levels = listed.writers ? [result, ...result.finer] : [{ ...listed.fields[query.field], ...result, level: 0 }];
+  const parts = await Promise.all(levels.map((one) => describeLevel({ ...query, level: one.level }, one, signal)));
+  const named = parts.flatMap((own, i) => (levels.at(-1).level > 0 ? [heading(`Level ${levels[i].level}`), ...own] : own));
+  if (result.kind === "rows" || levels.some(({ analysis }) => analysis.pictures)) return named;
+  return [...named, element("p", "dim", "Declare the field with pictures=True to see it here.")];
+}
+
+async function describeLevel(query, result, signal) {
+  const { analysis: { pictures }, units } = result;
   const images = [...(pictures?.images ?? [])].sort((a, b) => b.kind.localeCompare(a.kind));
   const figures = await Promise.all(images.map((image) => picture(query, image, units, signal)));
-  const gallery = pictures ? element("div", "pictures", ...figures)
-    : element("p", "dim", "Declare the field with pictures=True to see it here.");
-  return [statistics(result, units), gallery, ...otherAnalyses(result.analysis)];
+  const gallery = pictures ? [element("div", "pictures", ...figures)] : [];
+  return [...summaries(result), ...gallery, ...otherAnalyses(result.analysis)];
 }
 
 async function list(signal) {
@@ -126,10 +147,11 @@ async function loadWanted(signal) {
   signal.throwIfAborted();
   const query = { name: listed.name, run: listed.run, uid: listed.uid, index: position.value, field: field.value };
   remember("step", { key: listed.key, field: field.value, index: position.value, follow: follow.checked });
-  const wanted = JSON.stringify(kept.length ? query : listed.published);
+  const wanted = JSON.stringify(kept.length ? query : [listed.published, listed.windows]);
   if (wanted === shown) return false;
   if (kept.length === 0) update(byId("step-name"));
   let parts = [element("p", "dim", listed.published > 0 ? "All its steps are deleted." : "No step is published.")];
+  if (listed.windows?.length) parts.push(element("p", "dim", `The simulation's windows are in ${listed.windows.join(", ")}.`));
   if (!byId("controls").hidden) {
     const step = await getJson("step", query, signal);
     signal.throwIfAborted();
