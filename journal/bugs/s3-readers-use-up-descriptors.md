@@ -1,13 +1,11 @@
-# Readers of S3 use up descriptors
+# Readers of S3 used up their descriptors
 
-**Found by** the tester of outside services.
+**Found** by a tester of outside services. With a limit of 1,024, about the sixth simulation could not be opened.
 
-**How it shows.** A script opens the members of an ensemble, and reads a series from each. About the sixth fails with an error that blames
-the server.
+**Cause.** Each opened store kept 64 idle connections, of three descriptors each.
 
-**Cause.** Each opened store keeps 64 idle connections of three descriptors each (`common/store/s3_client.cpp`). They are not shared, and
-never time out. `/proc` confirms it.
+**Fix.** A process keeps its 96 most recent ones, over all stores.
 
-**Not fixed.** No fix has been tried.
+**Test.** `test_a_reader_of_many_simulations_in_a_bucket_keeps_few_descriptors`.
 
-**Test.** `test_a_reader_of_many_simulations_in_a_bucket_keeps_few_descriptors` in `tests/open_bugs/test_resources.py` is expected to fail.
+**Cost.** A process that works hard on many buckets in turn connects more often.

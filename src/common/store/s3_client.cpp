@@ -3,6 +3,8 @@
 #include <pugixml.hpp>
 #include <thread>
 
+#include "common/store/s3_idle.hpp"
+
 namespace tp {
 namespace {
 
@@ -12,7 +14,6 @@ constexpr size_t kMaxRounds = 5;  // A round has as many attempts as there are g
 constexpr int kSilencesPerCall = 3;
 constexpr int kFirstBackOffMs = 100;
 constexpr size_t kMaxDoublings = 5;
-constexpr size_t kMaxIdleConnections = 64;
 
 std::string error_part(const S3Response& response, const char* part) {
   pugi::xml_document document;
@@ -125,25 +126,16 @@ void S3Client::report(size_t gateway, bool answered) {
 }
 
 Result<S3Response> S3Client::exchange(size_t gateway, const S3Request& request) {
-  std::unique_ptr<S3Connection> connection = take_idle_connection();
+  std::unique_ptr<S3Connection> connection = take_idle_connection(location_);
   if (!connection) connection = std::make_unique<S3Connection>(location_);
   auto response = connection->exchange(location_.endpoints[gateway], request);
-  const std::lock_guard lock(mutex_);
-  if (idle_.size() < kMaxIdleConnections) idle_.push_back(std::move(connection));
+  keep_idle_connection(location_, std::move(connection));
   return response;
 }
 
-std::unique_ptr<S3Connection> S3Client::take_idle_connection() {
-  const std::lock_guard lock(mutex_);
-  if (const pid_t process = ::getpid(); std::exchange(process_, process) != process) {
-    // After a fork these are the parent's. Even closing one would write to its socket.
-    for (auto& inherited : idle_) std::ignore = inherited.release();
-    idle_.clear();
+S3Client::~S3Client() {
+  while (take_idle_connection(location_)) {
   }
-  if (idle_.empty()) return nullptr;
-  std::unique_ptr<S3Connection> connection = std::move(idle_.back());
-  idle_.pop_back();
-  return connection;
 }
 
 void S3Client::back_off(size_t round) {

@@ -1,8 +1,6 @@
 // Sends S3 requests with bounded retries, failing over between a bucket's gateways.
 #pragma once
 
-#include <unistd.h>
-
 #include <functional>
 #include <mutex>
 #include <random>
@@ -20,6 +18,9 @@ std::string error_code_of(const S3Response& response);
 class S3Client {
  public:
   explicit S3Client(S3Location location);
+  ~S3Client();
+  S3Client(const S3Client&) = delete;
+  S3Client& operator=(const S3Client&) = delete;
 
   [[nodiscard]] const S3Location& location() const { return location_; }
   // The first response that `settles` the request. Any other is a failure, but never a permanent one: an
@@ -30,15 +31,12 @@ class S3Client {
   std::optional<size_t> choose(const std::set<size_t>& tried);
   void report(size_t gateway, bool answered);
   Result<S3Response> exchange(size_t gateway, const S3Request& request);
-  std::unique_ptr<S3Connection> take_idle_connection();
   void back_off(size_t round);
 
   const S3Location location_;
   std::mutex& mutex_ = fork_lock();
   std::minstd_rand random_{std::random_device()()};
   Gateways gateways_;
-  std::vector<std::unique_ptr<S3Connection>> idle_;
-  pid_t process_ = ::getpid();  // The one that opened the idle connections.
 };
 
 }  // namespace tp
