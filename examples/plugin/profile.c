@@ -7,19 +7,47 @@
 #include <stdlib.h>
 #include <tidepool/plugin.h>
 
-enum { MAX_GROUPS = 1024, FRACTION_BITS = 64 };
+enum { MAX_GROUPS = 1024, DIGIT_BITS = 64, DIGITS = 3, LEAST_EXPONENT = -1088 };
 
-/* Rows are summed as doubles, and those sums as integers, so the order of shares cannot change a digit. */
+/* Rows are summed as doubles. Those sums are cut into digits at fixed powers of two, and each place is summed
+ * as integers, with no carry. So the order of shares cannot change the result. */
 typedef struct {
-  __int128_t sum;
+  __int128_t digits[DIGITS]; /* From the top place down. Lower ones are dropped. */
+  int64_t top;               /* The highest place in which any row's sum had a digit. */
   uint64_t count;
 } Group;
+
+static int exponent_of(int64_t place) { return (int)place * DIGIT_BITS + LEAST_EXPONENT; }
+
+static Group group_of(double sum, uint64_t count) {
+  Group group = {.top = sum == 0 ? 0 : (ilogb(sum) - LEAST_EXPONENT) / DIGIT_BITS, .count = count};
+  for (int i = 0; i < DIGITS; ++i) {
+    const double digit = trunc(ldexp(sum, -exponent_of(group.top - i)));
+    group.digits[i] = (__int128_t)digit;
+    sum -= ldexp(digit, exponent_of(group.top - i));
+  }
+  return group;
+}
+
+static Group sum_of(Group one, Group other) {
+  Group high = one.top > other.top ? one : other;
+  const Group low = one.top > other.top ? other : one;
+  for (int64_t i = high.top - low.top; i < DIGITS; ++i)
+    high.digits[i] += low.digits[i - (high.top - low.top)];
+  high.count += low.count;
+  return high;
+}
+
+static double mean_of(const Group* group) {
+  long double sum = 0;
+  for (int i = 0; i < DIGITS; ++i) sum += ldexpl((long double)group->digits[i], -i * DIGIT_BITS);
+  return ldexp((double)(sum / (long double)group->count), exponent_of(group->top));
+}
 
 typedef struct {
   const tidepool_plugin_field* field;
   uint64_t layers_per_group;
   size_t group_count;
-  int exponent; /* No raw value reaches 2^exponent in size. */
   Group groups[MAX_GROUPS];
 } Profile;
 
@@ -31,7 +59,6 @@ static const char* create(const tidepool_plugin_field* field, void** state) {
   profile->field = field;
   profile->layers_per_group = (layers - 1) / MAX_GROUPS + 1;
   profile->group_count = (layers - 1) / profile->layers_per_group + 1;
-  frexp(fmax(fabs(field->min), fabs(field->max)), &profile->exponent);
   *state = profile;
   return NULL;
 }
@@ -49,13 +76,11 @@ static const char* map(void* state, const tidepool_plugin_chunk* chunk) {
       sum += value;
       ++count;
     }
-    const double units = ldexp(sum, FRACTION_BITS - profile->exponent);
-    if (!(fabs(units) < 0x1p100)) return "the values are too large to sum";
+    if (!isfinite(sum)) return "the values are too large to sum";
     const uint64_t layer =
         field->dimensions == 3 ? chunk->start[0] + row / chunk->extent[1] : chunk->start[1] + row;
     Group* group = &profile->groups[layer / profile->layers_per_group];
-    group->sum += (__int128_t)units;
-    group->count += count;
+    *group = sum_of(*group, group_of(sum, count));
   }
   return NULL;
 }
@@ -70,10 +95,8 @@ static const char* merge(void* state, const void* saved, size_t size) {
   Profile* profile = state;
   const Group* groups = saved;
   if (size != profile->group_count * sizeof(Group)) return "a share saved another number of layers";
-  for (size_t i = 0; i < profile->group_count; ++i) {
-    profile->groups[i].sum += groups[i].sum;
-    profile->groups[i].count += groups[i].count;
-  }
+  for (size_t i = 0; i < profile->group_count; ++i)
+    profile->groups[i] = sum_of(profile->groups[i], groups[i]);
   return NULL;
 }
 
@@ -89,8 +112,7 @@ static const char* report(void* state, tidepool_plugin_write write) {
       write("null", 4);
       continue;
     }
-    const double mean = ldexp((double)group->sum / (double)group->count, profile->exponent - FRACTION_BITS);
-    write(text, snprintf(text, sizeof text, "%.17g", mean));
+    write(text, snprintf(text, sizeof text, "%.17g", mean_of(group)));
   }
   write("]}", 2);
   return NULL;

@@ -1,9 +1,11 @@
-# Features fail among many boxes
+# Features failed among many separate boxes
 
-**Found by** a tester of values and analysis.
+**Found** by a tester of values and analysis. 140,000 boxes with one region failed as too many regions.
 
-**How it shows.** Features fail with "too many regions" on a level of 140,000 separate boxes, even if it has one region. The same boxes side by side work.
+**Cause.** Each face beside a hole was kept, also if no region touched it.
 
-**Cause.** The stitcher keeps each face until its other side comes, which beside a hole never happens.
+**Fix.** Such faces are given up once the limit is reached.
 
-**Not fixed.** `test_one_feature_is_found_among_many_separate_boxes` is expected to fail.
+**Test.** `test_one_feature_is_found_among_many_separate_boxes`.
+
+**Cost.** None.

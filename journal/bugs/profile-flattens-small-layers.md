@@ -1,9 +1,11 @@
-# Profile flattens small layers
+# The `profile` plug-in gave 0 for small layers
 
-**Found by** a tester of values and analysis.
+**Found** by a tester of values and analysis. One cell of 1e30 turned the other layers' means from 300 into 0.
 
-**How it shows.** The `profile` plug-in gives a mean of 0 for layers that are about 19 decades below the field's largest cell. One cell of 1e30 turns means of 300 into 0.
+**Cause.** All layers were summed in one fixed-point scale.
 
-**Cause.** It sums all layers in fixed point, on the scale of the whole field.
+**Fix.** Each layer keeps the top three 64-bit places of its own sum, at fixed powers of two, so the order of shares still cannot matter.
 
-**Not fixed.** It has no test yet.
+**Test.** `test_a_profile_keeps_layers_of_any_size`.
+
+**Cost.** A share saves 64 KiB at most, where it saved 32.

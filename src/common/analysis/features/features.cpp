@@ -23,6 +23,7 @@ struct FeaturePart {
 Result<> keep_within(Stitcher& stitcher, size_t limit_bytes) {
   if (stitcher.held_bytes() <= limit_bytes) return {};
   stitcher.settle();
+  if (stitcher.held_bytes() > limit_bytes) stitcher.give_up_blank_faces();
   if (stitcher.held_bytes() <= limit_bytes) return {};
   return fail(Code::kInvalid,
               "too many regions cross block borders: they need over {} MiB. Is the threshold in the noise?",

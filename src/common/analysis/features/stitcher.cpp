@@ -85,8 +85,16 @@ void Stitcher::meet_opposite_faces(Face& face) {
 
 void Stitcher::keep(Face face) {
   const FaceShape shape = face.shape;
+  if (shape.run_count == 0 && !keeps_blank_faces_) return;
   sheets_[{shape.axis, shape.plane, shape.upper}].add(std::move(face));
   face_bytes_ += kFaceOverheadBytes + shape.run_count * sizeof(FaceRun);
+}
+
+void Stitcher::give_up_blank_faces() {
+  if (!std::exchange(keeps_blank_faces_, false)) return;
+  face_bytes_ = 0;
+  for (auto& [key, sheet] : std::exchange(sheets_, {}))
+    sheet.for_each([this](Face& face) { keep(std::move(face)); });
 }
 
 void Stitcher::settle() {

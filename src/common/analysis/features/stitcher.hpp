@@ -17,6 +17,8 @@ class Stitcher {
   void add(const Patch& patch);
   // Joins the regions that have been found to touch, and moves the whole ones to the census.
   void settle();
+  // A face that no region touches only lets the one opposite go early. Beside a hole, that never comes.
+  void give_up_blank_faces();
   // Joins the faces at the two ends of each axis, and takes every region as whole: the rest borders on holes.
   void close(const Extent& shape);
 
@@ -36,6 +38,7 @@ class Stitcher {
   std::deque<Region> regions_;  // A deque grows without needing twice its memory.
   DisjointSets sets_;           // Of regions.
   size_t face_bytes_ = 0;
+  bool keeps_blank_faces_ = true;
   size_t settled_regions_ = 0;
   Census census_;
 };
