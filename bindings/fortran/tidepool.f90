@@ -52,7 +52,7 @@ module tidepool
 contains
 
   function tidepool_last_error() result(text)
-    character(:), allocatable :: text
+    character(c_strlen(c_last_error())) :: text
     text = from_c(c_last_error())
   end function
 
@@ -180,7 +180,7 @@ contains
 
   function sim_run(sim) result(run)
     class(tidepool_sim), intent(in) :: sim
-    character(:), allocatable :: run
+    character(c_strlen(c_run(sim%handle))) :: run
     run = from_c(c_run(sim%handle))
   end function
 

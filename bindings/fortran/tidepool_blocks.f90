@@ -5,7 +5,8 @@ module tidepool_blocks
   use tidepool_c
   implicit none
   private
-  public :: located, locate, points_to_component, list_problem, read_list, set_box, set_reversed, submit, widen
+  public :: gather, is_packed, located, locate, points_to_component, list_problem, read_list, &
+            set_box, set_reversed, submit, widen
 
   type :: located
     integer :: dtype = 0, rank = 0
@@ -14,8 +15,18 @@ module tidepool_blocks
     type(c_ptr) :: places(0:most_axes + 1) = c_null_ptr  ! Of the first value, and of its neighbour along each axis.
   end type
 
-  character(*), parameter :: misplaced = " is a pointer to a component, as after p => cells%x, and gfortran "// &
-    "does not pass those rightly. Pass cells%x itself, or (p) in brackets"
+  ! As it has been since version 8.
+  type, bind(c) :: descriptor_head
+    integer(c_intptr_t) :: address, offset, element_bytes
+    integer(c_int) :: version
+    integer(c_signed_char) :: rank, type_code
+    integer(c_short) :: attribute
+    integer(c_intptr_t) :: span
+  end type
+
+  character(*), parameter :: misplaced = " is a pointer to a component, as after p => cells%x, or is transpose(cells%x), "// &
+    "and gfortran does not pass those rightly. Pass cells%x itself, (p) in brackets, or 1*transpose(cells%x)"
+  character(*), parameter :: no_list = " must be an array of one dimension"
 
   ! Copies the numbers of an array of one dimension. `problem` is empty, or follows the argument's name in a message.
   interface read_list
@@ -37,39 +48,55 @@ contains
 
   include "tidepool_locate.inc"
 
-  ! Whether the array is a pointer to a component, as after p => cells%pressure, or a section of one.
-  ! gfortran passes a section of such a pointer with the address of other values, and nothing tells that from
-  ! the whole pointer. Fortran cannot ask for the distance between the cells, so this reads the `span` of
-  ! gfortran's descriptor, which has been its fifth word since version 8.
-  logical function points_to_component(array, cell_bytes)
+  ! Fortran cannot ask how an array is passed, so this reads gfortran's descriptor. Zeros for other compilers.
+  type(descriptor_head) function head_of(array) result(head)
     type(*), intent(in) :: array(..)
-    integer, intent(in) :: cell_bytes
     abstract interface
-      subroutine descriptor_copier(words, array, bytes)
-        import :: c_intptr_t, c_size_t
-        integer(c_intptr_t), intent(out) :: words(*)
+      subroutine descriptor_copier(head, array, bytes)
+        import :: descriptor_head, c_size_t
+        type(descriptor_head), intent(out) :: head
         type(*), intent(in) :: array(..)
         integer(c_size_t), value :: bytes
       end subroutine
     end interface
     procedure(descriptor_copier), pointer :: copy_descriptor
-    integer(c_intptr_t) :: words(5)
 
-    points_to_component = .false.
-    if (rank(array) == 0 .or. size(array, kind=int64) == 0) return
-    if (index(compiler_version(), "GCC") /= 1 .or. c_intptr_t /= int64) return
+    head = descriptor_head(0, 0, 0, 0, 0, 0, 0, 0)
+    if (rank(array) == 0 .or. size(array, kind=int64) <= 0 .or. index(compiler_version(), "GCC") /= 1) return
     call c_f_procpointer(c_funloc(c_memcpy), copy_descriptor)
-    call copy_descriptor(words, array, c_sizeof(words))
-    points_to_component = words(5) > cell_bytes
+    call copy_descriptor(head, array, c_sizeof(head))
   end function
+
+  ! Whether the array is a pointer to a component, as after p => cells%pressure, or a section of one.
+  ! gfortran passes a section of such a pointer with the address of other values, and nothing tells that from
+  ! the whole pointer.
+  logical function points_to_component(array, cell_bytes)
+    type(*), intent(in) :: array(..)
+    integer, intent(in) :: cell_bytes
+    type(descriptor_head) :: head
+    head = head_of(array)
+    points_to_component = head%span > cell_bytes
+  end function
+
+  ! For state%psi%re, gfortran 12 passes the complex array itself. It cannot compile the same with %im.
+  subroutine mend_real_part(head, found)
+    type(descriptor_head), intent(in) :: head
+    type(located), intent(inout) :: found
+    integer, parameter :: complex_type = 4
+    integer(c_intptr_t) :: addresses(0:found%rank)
+    if (head%type_code /= complex_type .or. head%span /= head%element_bytes) return
+    if (index(compiler_version(), "GCC version 12.") /= 1) return
+    addresses = transfer(found%places(:found%rank), addresses)
+    found%places(:found%rank) = transfer(addresses + (addresses - addresses(0)), found%places)
+    found%is_misplaced = .false.
+  end subroutine
 
   pure function list_problem(dimensions, is_misplaced) result(problem)
     integer, intent(in) :: dimensions
     logical, intent(in) :: is_misplaced
-    character(:), allocatable :: problem
-    problem = ""
-    if (is_misplaced) problem = misplaced
-    if (dimensions /= 1) problem = " must be an array of one dimension"
+    character(merge(len(no_list), merge(len(misplaced), 0, is_misplaced), dimensions /= 1)) :: problem
+    problem = misplaced
+    if (dimensions /= 1) problem = no_list
   end function
 
   type(c_ptr) function place_in(list, number)
@@ -81,6 +108,36 @@ contains
   end function
 
   include "tidepool_list.inc"
+
+  pure logical function is_packed(array, bytes)
+    type(located), intent(in) :: array
+    integer, intent(in) :: bytes
+    integer(c_intptr_t) :: addresses(0:most_axes + 1)
+    integer :: axis
+    addresses = transfer(array%places, addresses)
+    is_packed = all([(array%extent(axis) == 1 .or. addresses(axis) - addresses(0) == bytes*product(array%extent(:axis - 1)), &
+                      axis=1, array%rank)])
+  end function
+
+  ! Copies an array of one or two dimensions, whose elements have so many bytes.
+  subroutine gather(array, bytes, copy)
+    type(located), intent(in) :: array
+    integer, intent(in) :: bytes
+    integer(int8), intent(out), target :: copy(bytes, array%extent(1), array%extent(2))
+    integer(c_intptr_t) :: addresses(0:2), from
+    integer(int64) :: i, j
+    if (is_packed(array, bytes)) then
+      call c_memcpy(c_loc(copy), array%places(0), size(copy, kind=c_size_t))
+      return
+    end if
+    addresses = transfer(array%places(:2), addresses)
+    do j = 1, array%extent(2)
+      do i = 1, array%extent(1)
+        from = addresses(0) + (i - 1)*(addresses(1) - addresses(0)) + (j - 1)*(addresses(2) - addresses(0))
+        call c_memcpy(c_loc(copy(1, i, j)), transfer(from, c_null_ptr), int(bytes, c_size_t))
+      end do
+    end do
+  end subroutine
 
   ! The index of an axis's second cell, or of its only one.
   pure integer function second(array, axis)

@@ -99,7 +99,7 @@ module tidepool_c
       type(c_ptr), intent(out) :: sim
     end function
 
-    type(c_ptr) function c_run(sim) bind(c, name="tidepool_run")
+    pure type(c_ptr) function c_run(sim) bind(c, name="tidepool_run")
       import
       type(c_ptr), value :: sim
     end function
@@ -194,7 +194,7 @@ module tidepool_c
       character(kind=c_char), intent(in) :: message(*)
     end function
 
-    type(c_ptr) function c_last_error() bind(c, name="tidepool_last_error")
+    pure type(c_ptr) function c_last_error() bind(c, name="tidepool_last_error")
       import
     end function
 
@@ -204,7 +204,7 @@ module tidepool_c
       integer(c_size_t), value :: bytes
     end subroutine
 
-    integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
+    pure integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
       import
       type(c_ptr), value :: text
     end function
@@ -233,12 +233,12 @@ contains
     stored = c_loc(place)
   end function
 
+  ! No function may return a deferred length: gfortran keeps that in a static variable, which threads share.
   function from_c(pointer) result(text)
     type(c_ptr), intent(in) :: pointer
-    character(:), allocatable :: text
+    character(c_strlen(pointer)) :: text
     character(kind=c_char), pointer :: letters(:)
-    call c_f_pointer(pointer, letters, [c_strlen(pointer)])
-    allocate (character(size(letters)) :: text)
+    call c_f_pointer(pointer, letters, [len(text)])
     text = transfer(letters, text)
   end function
 

@@ -7,7 +7,7 @@ module tidepool_cells
   use tidepool_results_c
   implicit none
   private
-  public :: level_or_coarsest, read_attribute, read_cells, read_series, shape_of
+  public :: level_or_coarsest, read_attribute, read_cells, read_series, shape_of, take_steps
 
 contains
 
@@ -69,41 +69,45 @@ contains
     if (present(level)) level_or_coarsest = level
   end function
 
+  integer function take_steps(field, list, numbers) result(status)
+    character(*), intent(in) :: field
+    type(located), intent(in) :: list
+    integer(int64), allocatable, intent(out) :: numbers(:)
+    character(:), allocatable :: fault
+    call read_list(list, numbers, fault)
+    status = 0
+    if (fault /= "") status = refuse_if_any(field, "steps"//fault)
+  end function
+
   integer function read_series(run, field, steps, array, bytes, start, stride, level) result(status)
     type(c_ptr), intent(in) :: run
     character(*), intent(in) :: field
     integer(int64), intent(in) :: steps(:)
     type(located), intent(in) :: array
     integer, intent(in) :: bytes
-    class(*), intent(in) :: start(:)
-    integer, intent(in), optional :: stride(:), level
+    type(located), intent(in) :: start
+    integer, intent(in), optional, target :: stride(..)
+    integer, intent(in), optional :: level
     type(c_sample) :: last
     type(c_cells) :: cells
     type(located) :: one_step
-    integer(int64), allocatable, target :: given(:), first(:), gaps(:), lengths(:)
+    integer(int64), allocatable :: first(:), gaps(:), lengths(:)
     integer(int8), allocatable, target :: packed(:, :)
     character(:), allocatable :: problem
     integer(c_size_t) :: size_bytes
     type(c_ptr) :: place
-    integer :: axes, axis
+    integer :: axes
 
     status = 0
-    allocate (given(size(start)))
-    do axis = 1, size(start)
-      call widen(start(axis), given(axis), status)
-    end do
-    if (status /= 0 .or. size(steps) == 0) return
+    if (size(steps) == 0) return
     status = r_run_last_sample(run, to_c(field), level_or_coarsest(level), steps, size(steps, kind=c_size_t), last)
     if (status /= 0) return
     axes = last%dimensions
     problem = ""
     first = spread(1_int64, 1, axes)
     gaps = first
-    call take_list(locate(given), "start", first, problem)
-    if (present(stride)) then
-      given = stride
-      call take_list(locate(given), "stride", gaps, problem)
-    end if
+    call take_list(start, "start", first, problem)
+    if (present(stride)) call take_list(locate(stride), "stride", gaps, problem)
     one_step = array
     one_step%rank = max(array%rank - 1, 0)
     one_step%extent(one_step%rank + 1:) = 1
@@ -181,16 +185,6 @@ contains
     if (array%dtype /= figures%dtype - count(figures%dtype == signed + 1)) problem = "the array has another type"
     if (array%is_misplaced) problem = "the array"//list_problem(1, .true.)
   end subroutine
-
-  pure logical function is_packed(array, bytes)
-    type(located), intent(in) :: array
-    integer, intent(in) :: bytes
-    integer(c_intptr_t) :: addresses(0:most_axes + 1)
-    integer :: axis
-    addresses = transfer(array%places, addresses)
-    is_packed = all([(array%extent(axis) == 1 .or. addresses(axis) - addresses(0) == bytes*product(array%extent(:axis - 1)), &
-                      axis=1, array%rank)])
-  end function
 
   ! An element that is longer than a value, as a default logical is, ends with zeros.
   subroutine scatter(values, array, bytes)

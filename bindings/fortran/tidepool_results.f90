@@ -169,13 +169,16 @@ contains
   integer function run_statistics(run, field, steps, samples, level) result(status)
     class(tidepool_results_run), intent(in) :: run
     character(*), intent(in) :: field
-    integer(int64), intent(in) :: steps(:)
+    integer(int64), intent(in), target :: steps(..)
     type(tidepool_sample), allocatable, intent(out) :: samples(:)
     integer, intent(in), optional :: level
     type(c_sample), allocatable :: found(:)
+    integer(int64), allocatable :: numbers(:)
     integer :: n
-    allocate (found(size(steps)))
-    status = r_run_statistics(run%handle, to_c(field), level_or_coarsest(level), steps, size(steps, kind=c_size_t), found)
+    status = take_steps(field, locate(steps), numbers)
+    if (status /= 0) return
+    allocate (found(size(numbers)))
+    status = r_run_statistics(run%handle, to_c(field), level_or_coarsest(level), numbers, size(numbers, kind=c_size_t), found)
     if (status /= 0) return
     samples = [(tidepool_sample(found(n)%step, found(n)%time, found(n)%dimensions > 0, found(n)%count, found(n)%min, &
                                 found(n)%max, found(n)%mean, found(n)%variance), n=1, size(found))]

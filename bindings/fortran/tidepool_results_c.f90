@@ -29,7 +29,7 @@ module tidepool_results_c
   type, bind(c) :: c_sample
     integer(c_int64_t) :: step
     real(c_double) :: time
-    integer(c_int) :: dimensions, dtype, components
+    integer(c_int) :: dimensions, dtype, components, kind
     integer(c_int64_t) :: shape(5), count
     real(c_double) :: min, max, mean, variance
   end type

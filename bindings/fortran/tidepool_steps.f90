@@ -143,6 +143,7 @@ contains
       if (added%problem == "") added%rows = data%extent(data%rank)
       if (data%rank == 2) added%components = data%extent(1)
       allocate (added%bytes(added%rows*added%components*value_bytes))
+      if (size(added%bytes, kind=int64) > 0) call gather(data, value_bytes, added%bytes)
     end associate
     call move_alloc(longer, rows%columns)
   end subroutine

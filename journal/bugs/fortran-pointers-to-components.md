@@ -16,4 +16,6 @@ A routine of the program's own that takes the pointer as an assumed shape sees t
 **Test.** `tests/client/test_fortran_arguments.py::test_data_is_read_rightly_or_refused`, which fails on 598ee29. About 60 more kinds of array, such as intrinsics' results and OpenMP's private copies, were run by hand under
 Valgrind, and none was refused or had an unset `span`.
 
-**Cost.** Nothing is copied. The check depends on the layout of gfortran's descriptor, and is left out on other compilers and on 32-bit machines.
+**Cost.** Nothing is copied. The check depends on the layout of gfortran's descriptor, and is left out on other compilers. It reads the descriptor through a C struct, so it does not depend on the size of a word. No 32-bit build was run.
+
+In the routine that has aimed the pointer, gfortran passes a right copy. A test that expected a refusal there was wrong. `test_a_column_that_points_to_a_component_is_read_rightly_or_refused` has both cases.

@@ -1,9 +1,11 @@
-# Fortran refuses parts of components
+# Fortran refused parts of components
 
-**Found by** a tester of values and analysis.
+**Found** by a tester of values and analysis. `state%psi%re` and `transpose(cells%y)` were taken for pointers to components.
 
-**How it shows.** Fortran refuses `state%psi%re` and `transpose(cells%y)`. Pass `real(state%psi)` or `1*transpose(cells%y)`. The step is abandoned.
+**Cause.** gfortran 12 passes the descriptor of the whole complex array, or of the whole cells.
 
-**Cause.** gfortran gives them a span that `points_to_component` takes for that of a pointer to a component.
+**Fix.** The first is taken, under gfortran 12 only, which cannot compile the same with `%im`. The second has no fix: `transpose(cells%y)` comes with the address of the cell and not of `y`, so it cannot be told from `transpose(cells%x)`. The refusal names it.
 
-**Not fixed.** `test_fortran_puts_the_real_part_of_a_component` is expected to fail.
+**Test.** `test_fortran_puts_the_real_part_of_a_component`.
+
+**Cost.** None.

@@ -1,9 +1,11 @@
-# Fortran series misreads its start
+# Fortran's `series` misread its start
 
-**Found by** a tester of C, Fortran and launches.
+**Found** by a tester of C, Fortran and launches. With a start such as `axes%at` it read another cell.
 
-**How it shows.** Fortran's `series` reads another cell if its start is a component, such as `axes%at`. The status is OK. A plain array works.
+**Cause.** `start` was `class(*)`, to which gfortran 12 passes the whole array of the derived type.
 
-**Cause.** `start` is `class(*)`, to which gfortran 12 passes the whole array of the derived type.
+**Fix.** The start, stride and steps of `series`, and the steps of `statistics`, are taken as all other arrays are.
 
-**Not fixed.** `test_a_fortran_series_may_start_at_a_component` is expected to fail.
+**Test.** `tests/client/test_fortran_calls.py`.
+
+**Cost.** None.

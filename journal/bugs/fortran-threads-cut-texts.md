@@ -1,9 +1,11 @@
 # Fortran threads cut texts
 
-**Found by** a tester of C, Fortran and launches.
+**Found** by a tester of C, Fortran and launches. Threads that read texts at once got them cut short, or with other memory behind them.
 
-**How it shows.** Fortran threads that read texts at the same time can get them cut short, or with other memory behind them. The status is OK. It is a race, so the test looks for its cause among the library's symbols.
+**Cause.** gfortran keeps the length of a function's deferred-length result in a static variable of the caller.
 
-**Cause.** gfortran keeps the length of a function's allocatable text in a static variable of the caller.
+**Fix.** No function returns one, so the program's own calls of `tidepool_last_error` are safe too.
 
-**Not fixed.** `test_fortran_threads_share_no_length_of_a_text` is expected to fail.
+**Test.** `test_fortran_threads_share_no_length_of_a_text`.
+
+**Cost.** None.

@@ -1,9 +1,8 @@
-"""Fortran calls that are refused, or answered wrongly."""
+"""Arguments and results that gfortran passes in odd ways."""
 
 import numpy as np
 import pytest
 
-from open_bugs.expecting import expect, open_bug
 from support import whole_steps
 from support.build import BUILD, run_program
 from support.writing import published
@@ -24,7 +23,7 @@ contains
   end subroutine
   subroutine begin_step()
     call check(pool%connect(folder))
-    call check(pool%open(sim, name, writer=0, writers=1))
+    call check(pool%open(sim, name, run="r", writer=0, writers=1))
     call check(sim%step(step, 0))
   end subroutine
   subroutine submit_or_print(status)
@@ -51,7 +50,6 @@ def output_of(simulation, tmp_path):
     return run
 
 
-@open_bug("gfortran passes the whole array of the derived type as the start")
 def test_a_fortran_series_may_start_at_a_component(simulation, output_of):
     simulation.write([0], lambda step: step.put("u", np.float32([[11, 12, 13], [21, 22, 23]])))
     value = float(output_of("""
@@ -65,18 +63,16 @@ call check(store%open(folder))
 call check(store%run(run, name))
 call check(run%series("u", [0_8], series, axes%at))
 print *, series"""))
-    expect(value == 23, value)
+    assert value == 23, value
 
 
-@open_bug("gfortran keeps the length of a function's text in a static variable of the caller")
 def test_fortran_threads_share_no_length_of_a_text():
     """The race itself shows only now and then, so this looks for the variables."""
     symbols = run_program("nm", BUILD / "lib/libtidepool_fortran.a").stdout.split()
     shared = [name for name in symbols if name.startswith("slen.")]
-    expect(not shared, shared)
+    assert not shared, shared
 
 
-@open_bug("the extent of an empty temporary is taken as -1")
 def test_fortran_appends_an_empty_expression(simulation, output_of):
     refusal = output_of("""
 type(tidepool_rows) :: rows
@@ -84,11 +80,10 @@ real :: x(5) = 1
 call begin_step()
 call rows%add("x", pack(x, x > 9))
 call submit_or_print(step%append("ions", rows))""")
-    expect(not refusal, refusal)
+    assert not refusal, refusal
     published(simulation.pool, simulation.name, 0)
 
 
-@open_bug("its descriptor is taken for that of a pointer to a component")
 def test_fortran_puts_the_real_part_of_a_component(simulation, output_of):
     refusal = output_of("""
 type wave; complex(8), allocatable :: psi(:); end type
@@ -96,5 +91,63 @@ type(wave) :: state
 state%psi = cmplx([1, 2, 3], -1, 8)
 call begin_step()
 call submit_or_print(step%put(tidepool_field("u", [3]), [1], state%psi%re))""")
-    expect(not refusal, refusal)
+    assert not refusal, refusal
     assert published(simulation.pool, simulation.name, 0)["u"][...].tolist() == [1, 2, 3]
+
+
+def test_so_may_its_steps_and_strides_be_and_its_values_a_real_part(simulation, output_of):
+    simulation.write([0, 1, 2], lambda step: step.put("u", np.arange(5.0) + 10 * step.number))
+    values = output_of("""
+type axis; integer(8) :: other = 1, step; integer :: halo = 1, stride = 3; end type
+type wave; complex(8), allocatable :: psi(:, :); end type
+type(axis) :: axes(2)
+type(wave) :: state
+type(tidepool_store) :: store
+type(tidepool_results_run) :: run
+axes%step = [0, 2]
+allocate (state%psi(2, 2), source=(7d0, 7d0))
+call check(store%open(folder))
+call check(store%run(run, name))
+call check(run%series("u", axes%step, state%psi%re, [2_8], axes(2:)%stride))
+print *, real(state%psi), aimag(state%psi)""")
+    assert list(map(float, values.split())) == [1, 4, 21, 24, 7, 7, 7, 7]
+
+
+def test_fortran_puts_an_empty_section(simulation, output_of):
+    assert not output_of("""
+real :: u(2, 3) = 1
+call begin_step()
+call check(step%put(tidepool_field("u", [2, 3]), [1, 1], u))
+call submit_or_print(step%put(tidepool_field("u", [2, 3]), [1, 1], u(3:0, 3:command_argument_count())))""")
+    assert published(simulation.pool, simulation.name, 0)["u"][...].sum() == 6
+
+
+def test_a_column_that_points_to_a_component_is_read_rightly_or_refused(simulation, output_of):
+    """gfortran copies such a pointer's values only in the routine that has aimed it."""
+    refusal = output_of("""
+type ion; real(8) :: mass; integer :: id; end type
+type table; integer, pointer :: ids(:); complex(8), allocatable :: psi(:); end type
+type(ion), target :: ions(3) = [ion(1, 5), ion(2, 6), ion(3, 7)]
+type(table) :: aimed, held
+type(tidepool_rows) :: rows
+integer, pointer :: ids(:)
+ids => ions%id
+aimed%ids => ions%id
+held = aimed
+held%psi = cmplx([1, 2, 3], -1, 8)
+call begin_step()
+call rows%add("id", held%ids)
+call submit_or_print(step%append("ions", rows))
+call begin_step()
+call rows%add("id", ids)
+call rows%add("aimed", aimed%ids)
+call rows%add("re", held%psi%re)
+call check(step%append("ions", rows))
+call rows%add("id", ids(3:2:-1))
+call rows%add("aimed", aimed%ids(3:2:-1))
+call rows%add("re", held%psi(3:2:-1)%re)
+call submit_or_print(step%append("ions", rows))""")
+    assert refusal.count("pointer to a component") == 1
+    step = published(simulation.pool, simulation.name, 0)
+    assert list(step["ions/aimed"][...]) == [5, 6, 7, 7, 6]
+    assert [list(step[f"ions/{name}"][...]) for name in ("id", "re")] == [[5, 6, 7, 7, 6], [1, 2, 3, 3, 2]]
