@@ -213,6 +213,7 @@ typedef struct tidepool_results_sample {
   int dimensions; /* 0 if the step lacks the field. */
   tidepool_dtype dtype;
   int components;
+  tidepool_results_kind kind;
   uint64_t shape[TIDEPOOL_MAX_AXES]; /* The lengths of its axes, and then ones. */
   uint64_t count;                    /* These are as in tidepool_results_field. */
   double min;

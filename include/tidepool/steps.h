@@ -45,6 +45,12 @@ typedef struct tidepool_progress {
 TIDEPOOL_API tidepool_status tidepool_step_begin(tidepool_sim* sim, int64_t number, const double* time,
                                                  const int64_t* cycle, tidepool_step* step);
 
+/* The same with a timeout. It waits for the pool if the step is not new, and for room in a buffer that steps
+ * without arrays have filled. */
+TIDEPOOL_API tidepool_status tidepool_step_begin_within(tidepool_sim* sim, int64_t number, const double* time,
+                                                        const int64_t* cycle, tidepool_step* step,
+                                                        double seconds);
+
 /* For a job that appends: the number after the last step that all writers have saved, in the newest run of
  * this simulation that has one, or else 0. Deleted steps count. It reads the store, and waits while the pool
  * publishes such steps: TIDEPOOL_UNAVAILABLE after `open_timeout` without headway. */

@@ -154,11 +154,13 @@ class Attribute {
  public:
   Attribute(std::string text) : texts_{std::move(text)} {}
   Attribute(const char* text) : texts_{text} {}
-  Attribute(std::integral auto number) : integers_{static_cast<int64_t>(number)} {}
+  Attribute(std::integral auto number) : integers_{as_int64(number)} {}
   Attribute(std::floating_point auto number) : reals_{static_cast<double>(number)} {}
   Attribute(std::vector<std::string> texts) : texts_(std::move(texts)) {}
   template <std::integral T>
-  Attribute(const std::vector<T>& numbers) : integers_(numbers.begin(), numbers.end()) {}
+  Attribute(const std::vector<T>& numbers) {
+    for (const T number : numbers) integers_.push_back(as_int64(number));
+  }
   template <std::floating_point T>
   Attribute(const std::vector<T>& numbers) : reals_(numbers.begin(), numbers.end()) {}
 
@@ -172,6 +174,13 @@ class Attribute {
   }
 
  private:
+  template <std::integral T>
+  static int64_t as_int64(T number) {
+    const auto kept = static_cast<int64_t>(+number);
+    if (static_cast<T>(kept) == number && (kept > 0) == (number > T{})) return kept;
+    throw Error(TIDEPOOL_INVALID, "an attribute's integers must fit int64_t: give a larger one as a text");
+  }
+
   std::vector<std::string> texts_;
   std::vector<int64_t> integers_;
   std::vector<double> reals_;

@@ -1,16 +1,11 @@
-# One writer's `missing_value` does not bear on the others' cells
+# One writer's `missing_value` did not bear on the others' cells
 
-**Found by** a tester of the fixes. Release 0.3.0 does the same.
+**Found** by a tester of the fixes. Only writer 0 gave the attribute, and only at step 0. In other writers' cells, and in its own after a restart, the mark's float32 twin stayed data, `as_float32` rounded data onto the mark, and an error bound quantised marks into data.
 
-**How it shows.** Two writers of whole steps each put half of a float64 field, in which every other cell is a mark. Only writer 0 gives the attribute, and only at step 0.
-Both send step 1 from new processes. The result is read with xarray.
+**Cause.** Only the connection that gave a mark knew it, and the assembler checked nothing.
 
-1. With `missing_value=1e20`, cells that hold its float32 form stay data, so a mean of 1 reads as about 1e19.
-2. With `missing_value=-1` and `as_float32`, the valid -1.00000001 is stored as the mark, and masked.
-3. With `missing_value=-999.9`, step 1 has `abs_error=0.1` and no fill value. One connection would refuse that. Here the marks are quantised into data.
+**Fix.** Each section records the mark that its writer knew, and the assembler holds it against the run's. If twins may be left, the manifest names the mark, and every reader replaces them. The other two cases cannot be mended: a rank never hears from its peers, and once it has rounded, a mark and its neighbour are the same bits. Such a step is published, and reported as a dispute. Masking all cells near the mark would hide data, and refusing the step would strand saved blocks.
 
-Giving the attribute in every `put` avoids all three.
+**Test.** `test_one_writers_missing_value_binds_the_others_and_outlasts_the_helpers` and `test_cells_that_were_rounded_without_the_missing_value_are_reported`.
 
-**Cause.** [The earlier fix](whole-steps-ignored-missing-value.md) keeps marks in `LastingMarks`, for one writer of one connection. The assembler checks nothing.
-
-**Not fixed.** It has no test yet.
+**Cost.** An optional member of a section, of a sum's field and of a manifest's field. An assembler that takes a run over reads its attributes once. With `as_float32` or an error bound, a job whose writers do not all give the mark now gets an error, even if no cell was near it.

@@ -1,12 +1,11 @@
-# An index that broadcasts reads the whole field
+# An index that broadcast read the whole field
 
-**Found by** the tester of values and analysis.
+**Found** by a tester of values and analysis. A result of 8 MiB took 488.
 
-**How it shows.** Picking one of 60 levels in each column takes 488 MiB for a result of 8 MiB. The same index, broadcast first, takes about
-40.
+**Cause.** Dense points were read as the box around them, and a dense mask of components as the whole field.
 
-**Cause.** By reading: `reading/_indexing.py` reads the box around such points at once, if it is up to 64 times the result.
+**Fix.** The points are listed, and such a mask reads only the cells that it touches.
 
-**Not fixed.** No fix has been tried.
+**Test.** `test_an_index_that_broadcasts_needs_memory_only_for_its_points`.
 
-**Test.** `test_an_index_that_broadcasts_needs_memory_only_for_its_points` in `tests/open_bugs/test_resources.py` is expected to fail.
+**Cost.** Listing many points is slower than reading their box.

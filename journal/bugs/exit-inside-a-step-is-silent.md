@@ -1,9 +1,11 @@
-# Exit inside a step is silent
+# `sys.exit(0)` inside a step lost it in silence
 
-**Found by** a tester of the writers.
+**Found** by a tester of the writers. The job exited with 0.
 
-**How it shows.** `sys.exit(0)` inside `with sim.step(...)` drops the step with no message, and the job exits with 0. Without `with`, the same exit fails and names the step.
+**Cause.** Leaving `with` abandoned the step, and an abandoned step is no loss.
 
-**Cause.** `StepWriter.__exit__` abandons the step on any exception, and an abandoned step is not reported.
+**Fix.** Such an exit leaves the step open, so closing reports it. It is not submitted, since a signal's handler may exit between two puts.
 
-**Not fixed.** `test_an_exit_inside_a_step_does_not_lose_it_in_silence` is expected to fail.
+**Test.** `test_an_exit_inside_a_step_does_not_lose_it_in_silence`.
+
+**Cost.** None.

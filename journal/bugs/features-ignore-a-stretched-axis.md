@@ -1,9 +1,11 @@
-# Features ignore a stretched axis
+# Features of whole steps ignored a stretched axis
 
-**Found by** a tester of values and analysis.
+**Found** by a tester of values and analysis. A centroid lay at y = 21.5 on an axis from -0.96 to 0.96.
 
-**How it shows.** In whole steps, a feature's centroid, volume and mass ignore a stretched axis. A centroid lay at 21.5 on an axis from -0.96 to 0.96. Declared runs are right.
+**Cause.** The assembler does not know of coordinates in another step.
 
-**Cause.** `link_coordinates` is not run for the fields that the assembler analyses.
+**Fix.** The reader, which does, restates such features in cells. That also mends stored steps.
 
-**Not fixed.** It has no test yet.
+**Test.** `test_features_on_a_stretched_grid_are_given_in_cells`.
+
+**Cost.** None.

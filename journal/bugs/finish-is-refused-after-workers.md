@@ -1,9 +1,11 @@
-# Finish is refused after workers
+# `finish` was refused after workers had written the steps
 
-**Found by** a tester of the writers.
+**Found** by a tester of the writers. It said that the writer had ended no step.
 
-**How it shows.** `finish` is refused if a worker process wrote the last whole step. Open the run again first. It says that the writer has ended no step.
+**Cause.** It went by the count that its connection had made at `open`.
 
-**Cause.** `Writer::finish` goes by the steps that its own connection has counted.
+**Fix.** It asks the pool about a step beyond those that it knows, within its own timeout.
 
-**Not fixed.** `test_a_writer_may_finish_with_a_step_that_its_worker_wrote` is expected to fail.
+**Test.** `test_a_writer_may_finish_with_a_step_that_its_worker_wrote`.
+
+**Cost.** None.

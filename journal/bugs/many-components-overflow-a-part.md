@@ -1,9 +1,11 @@
-# Many components overflow a part
+# Many components overflowed a part's table
 
-**Found by** a tester of the writers.
+**Found** by a tester of the writers. 4,094 tiny fields of 64 components on two levels could not be saved.
 
-**How it shows.** A step with thousands of tiny arrays of many components cannot be saved, although it is within every stated limit. 4,094 fields of 64 components on two levels fail at `flush`, and the steps behind them are dropped.
+**Cause.** The cutter did not count the statistics of each component.
 
-**Cause.** `Cutter::is_full_for` does not count the statistics of each component, which must fit a part's table.
+**Fix.** It keeps an upper bound on the table's size too.
 
-**Not fixed.** It has no test yet.
+**Test.** `test_thousands_of_tiny_arrays_may_have_many_components`.
+
+**Cost.** A step whose table comes near 32 MiB is cut elsewhere than before, so it conflicts if it is sent again across the upgrade.

@@ -1,9 +1,11 @@
-# Nodal magnitude has a decoded minimum
+# A nodal field's least magnitude was not the raw one
 
-**Found by** a tester of open leads.
+**Found** by a tester of open leads. In a lossy nodal field with holes, a low quantile also passed its stated error.
 
-**How it shows.** In a lossy nodal field with holes, the least magnitude is not that of the raw values, and a low quantile can pass its stated error. Without holes both are right.
+**Cause.** Such a field is counted again from decoded values. Its extremes were only widened to the raw ones, and the errors of quantiles ignored the codec's.
 
-**Cause.** `recount.cpp` clamps decoded components but not magnitudes, and the reader only widens the extremes.
+**Fix.** The extremes are the raw ones, and the errors of quantiles include the bound. That also mends stored steps.
 
-**Not fixed.** It has no test yet.
+**Test.** `test_the_figures_of_a_lossy_nodal_level_hold_for_the_raw_values`.
+
+**Cost.** None.

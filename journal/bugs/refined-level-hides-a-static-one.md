@@ -1,9 +1,11 @@
-# Refined level hides a static one
+# A refined level hid a static one
 
-**Found by** a tester of values and analysis.
+**Found** by a tester of values and analysis. Static terrain on level 0 was missing from each step that put level 1.
 
-**How it shows.** A static level 0 is missing from the steps that put level 1 of that field. Giving the finer level another name avoids it.
+**Cause.** A step's own field hid a static one by name alone.
 
-**Cause.** In `step_fields.cpp` a step's field hides a static one by name, and not by name and level.
+**Fix.** It hides only the same level, unless the two differ in kind, type or number of axes.
 
-**Not fixed.** It has no test yet.
+**Test.** `test_a_static_level_stays_in_steps_that_put_another`.
+
+**Cost.** None.

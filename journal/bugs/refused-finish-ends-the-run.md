@@ -1,7 +1,11 @@
-# A refused `finish` still ends the run for its connection
+# A refused `finish` still ended the run for its connection
 
-**Open.** Found by the tester of the record. One rank has saved its block of step 2. Another calls `finish(1)` and rightly gets `Conflict`. Its own block of step 2 then gets `Closed`, so that step is never published.
+**Found** by the tester of the record. After `finish` had rightly got `Conflict`, that rank's later blocks got `Closed`.
 
-**Cause.** `Watch::leave` keeps the last step although the pool has refused it. No fix has been tried. A new connection can send the block.
+**Cause.** `Watch` kept the last step although the pool had refused it.
 
-**Test.** `test_a_refused_finish_has_no_effect` is expected to fail.
+**Fix.** It forgets an end that the pool refuses.
+
+**Test.** `test_a_refused_finish_has_no_effect`.
+
+**Cost.** None.

@@ -1,12 +1,11 @@
-# Beginning a step again ignores Ctrl-C
+# Beginning a step again ignored Ctrl-C
 
-**Found by** the tester of the writers.
+**Found** by a tester of the writers. While the pool was silent, Python's `sim.step()` blocked for all of `open_timeout`.
 
-**How it shows.** While the pool does not answer, `sim.step()` for a saved step runs no signal handler for 30 s, or for ever with no
-`open_timeout`.
+**Cause.** It waited in one call to the library, as could `finish`.
 
-**Cause.** By reading: the binding makes one call, in which `Writer::begin_step` waits for the pool to find the step.
+**Fix.** The question to the pool outlasts a call, so both wait in slices. C has `tidepool_step_begin_within` for that.
 
-**Not fixed.** No fix has been tried.
+**Test.** `test_beginning_a_step_again_answers_ctrl_c_while_the_pool_is_silent`.
 
-**Test.** `test_beginning_a_step_again_answers_ctrl_c_while_the_pool_is_silent` in `tests/open_bugs/test_one_fault.py` is expected to fail.
+**Cost.** `wait_timeout` limits that wait too.

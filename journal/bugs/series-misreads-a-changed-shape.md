@@ -1,9 +1,11 @@
-# Series misreads a changed shape
+# `series` misread a field that had changed
 
-**Found by** a tester of values and analysis, and one of open leads.
+**Found** by a tester of values and analysis. It gave another component for `(5, -1)`, other cells for index arrays with a negative entry, and one cell of an array that later became a scalar.
 
-**How it shows.** If a field changes its shape or its number of components, `series` can give other cells in place of an error. It takes an index that counts from the end, or an array that becomes a scalar.
+**Cause.** It compared only the boxes that it read along the grid, and nothing for a scalar.
 
-**Cause.** The check in `reading/probe.py` leaves out components, scalars and negative entries of index arrays that broadcast.
+**Fix.** It compares the index itself, resolved for each step's shape and components, and each step's kind.
 
-**Not fixed.** It has no test yet.
+**Test.** `tests/reader/test_changing_fields.py`.
+
+**Cost.** `tidepool_results_sample` has `kind` where it had padding.

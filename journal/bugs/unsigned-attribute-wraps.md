@@ -1,9 +1,11 @@
-# Unsigned attribute wraps
+# A large unsigned attribute became negative
 
-**Found by** a tester of the writers.
+**Found** by a tester of the writers. A `uint64_t` seed of 2^63 or more read back as a negative number.
 
-**How it shows.** In C++, a `uint64_t` attribute of 2^63 or more is published as a negative number. Python refuses such a value.
+**Cause.** `tidepool::Attribute` cast it unchecked.
 
-**Cause.** The constructors of `tidepool::Attribute` cast to `int64_t` with no check.
+**Fix.** It is refused, as in Python.
 
-**Not fixed.** It has no test yet.
+**Test.** `test_cpp_refuses_an_attribute_that_int64_cannot_hold`.
+
+**Cost.** None.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from support.build import ROOT, run_program
 from support.processes import wait_until
 from support.writing import noise, published, save
 from tidepool import Field
@@ -128,3 +129,21 @@ def test_boxes_that_do_not_tile_are_reported_not_published(shared_pool, client, 
     assert tidepool.results(shared_pool.store)[name].steps() == []
     with pytest.raises(tidepool.InvalidBlock, match=name):
         client.close()
+
+
+def test_cpp_refuses_an_attribute_that_int64_cannot_hold(tmp_path):
+    (tmp_path / "wide.cpp").write_text("""
+#include <tidepool/tidepool.hpp>
+bool is_taken(const auto& value) try {
+  tidepool::Attribute attribute(value);
+  return true;
+} catch (const tidepool::Error&) {
+  return false;
+}
+int main() {
+  const uint64_t most = INT64_MAX;
+  return !is_taken(most) || !is_taken(INT64_MIN) || !is_taken(true) || is_taken(most + 1) ||
+         is_taken(std::vector{most, most + 1});
+}""")
+    run_program("c++", "-std=c++20", f"-I{ROOT}/include", "wide.cpp", cwd=tmp_path)
+    run_program(tmp_path / "a.out")

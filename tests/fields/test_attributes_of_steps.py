@@ -61,3 +61,71 @@ def test_a_repeated_attribute_counts_in_each_step_that_gives_it(shared_pool):
                 sims[0].step(number, attributes={"status": "ok"}).submit()
                 sims[1].step(number, attributes={"status": "diverged"} if number == 1 else None).submit()
                 assert published(shared_pool, "repeated", number).attributes == {"status": "ok"}
+
+
+def put_half(pool, name, writer, number, values, **options):
+    with tidepool.connect(pool.file) as client:
+        with client.open(name, "r", writer=writer, writers=2).step(number) as step:
+            step.put("t", np.array(values, "float64"), (2 * writer,), (4,), **options)
+
+
+def test_a_resend_does_not_depend_on_an_earlier_steps_missing_value(shared_pool):
+    for numbers in (0, 1), (1, 2):
+        with tidepool.connect(shared_pool.file) as client:
+            sim = client.open("resent", "r", writer=0, writers=1)
+            for number in numbers:
+                with sim.step(number) as step:
+                    step.put("t", np.array([np.float32(1e20), number], "float64"),
+                             attributes=None if number else {"missing_value": 1e20})
+    assert list(published(shared_pool, "resent", 2)["t"][...]) == [1e20, 2]
+
+
+def test_one_writers_missing_value_binds_the_others_and_outlasts_the_helpers(cluster):
+    for number in 0, 1:
+        if number:
+            cluster.kill()
+            cluster.start("s1", "s2", "s3")
+        for writer in 0, 1:
+            put_half(cluster, "twins", writer, number, [np.float32(1e20), 1],
+                     attributes=None if number or writer else {"missing_value": 1e20})
+        assert list(published(cluster, "twins", number)["t"][...]) == [1e20, 1] * 2
+
+
+@pytest.mark.parametrize("number", [0, 1])
+@pytest.mark.parametrize("option", [{"as_float32": True}, {"abs_error": 0.1}])
+def test_cells_that_were_rounded_without_the_missing_value_are_reported(shared_pool, number, option):
+    name = f"{min(option)}-{number}"
+    with pytest.raises(tidepool.InvalidBlock, match=f"in step {number} .* writer 1 .*'t'.*missing_value"):
+        with tidepool.connect(shared_pool.file) as client:
+            knowing, other = (client.open(name, writer=writer, writers=2) for writer in (0, 1))
+            with knowing.step(0) as step:
+                step.put("t", np.ones(2), as_float32="as_float32" in option, **MARKED)
+            if number:
+                other.step(0).submit()
+                knowing.step(1).submit()
+            with other.step(number) as step:
+                step.put("t", np.ones(2), level=1, **option)
+    published(shared_pool, name, number)
+
+
+def test_a_long_attribute_is_stored_once_however_often_it_is_given(shared_pool):
+    decks = [{"deck": letter * 100_000} for letter in "ab"]
+    given = [(decks[0], decks[0])] * 8 + [(None, None), (None, decks[1]), (decks[0], None), (None, decks[1])]
+    with tidepool.connect(shared_pool.file) as client:
+        sims = [client.open("decks", writer=writer, writers=2) for writer in (0, 1)]
+        for number, pair in enumerate(given):
+            for sim, attributes in zip(sims, pair):
+                sim.step(number, attributes=attributes).submit()
+    read = [decks.index(published(shared_pool, "decks", number).attributes) for number in range(12)]
+    assert read == [0] * 9 + [1, 0, 1]
+    assert sum(file.stat().st_size for file in (shared_pool.store / "decks").rglob("*.pack")) < 800_000
+
+
+def test_a_dispute_over_a_repeated_long_attribute_is_reported(shared_pool):
+    with pytest.raises(tidepool.InvalidBlock, match="step 2 .* disagree on attribute 'deck'"):
+        with tidepool.connect(shared_pool.file) as client:
+            for writer in 0, 1:
+                sim = client.open("rivals", writer=writer, writers=2)
+                for number in range(3):
+                    deck = {"deck": str(writer) * 1000} if number in (writer, 2) else None
+                    sim.step(number, attributes=deck).submit()

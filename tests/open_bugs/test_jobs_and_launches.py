@@ -5,7 +5,7 @@ import pytest
 import tidepool
 from open_bugs.expecting import expect, open_bug
 from support.processes import wait_until
-from writer.ranks import command, judged, judged_job, run, slow_rank, through_ssh, under_mpich, under_srun
+from writer.ranks import command, judged_job, run, slow_rank, through_ssh, under_mpich, under_srun
 from writer.test_ways_out import program
 
 ONE_WRITER = """
@@ -78,13 +78,3 @@ def test_a_late_mpich_machine_joins_a_living_rank_that_has_closed_its_connection
 def expect_published_or_failed(done, pool, name):
     assert done.stdout == "leaving\n", done.stderr
     expect(done.returncode != 0 or tidepool.results(pool.store)[name].steps(), "the step is lost in silence")
-
-
-@open_bug("SystemExit abandons the step, and an abandoned step is no loss")
-def test_an_exit_inside_a_step_does_not_lose_it_in_silence(shared_pool):
-    done = run(shared_pool, "exited", ONE_WRITER + """
-with pool, sim.step(0) as step:
-    step.put("residual", 0.1)
-    print("leaving")
-    sys.exit(0)""", judged())
-    expect_published_or_failed(done, shared_pool, "exited")

@@ -1,13 +1,7 @@
 """Runs that cannot come to their end."""
 
-import os
 import shutil
-import subprocess
-import sys
 
-import pytest
-
-import tidepool
 from open_bugs.expecting import expect, open_bug
 from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
@@ -27,20 +21,3 @@ def test_a_run_that_returns_without_what_was_put_aside_keeps_no_helper(pool, tmp
     (tmp_path / "archive").rename(pool.store / "jet/r")
     sim = open_run(pool.file, run="r")
     expect(pool.run("down", "--timeout", 5, check=False).returncode == 0, f"helpers cannot leave {sim}")
-
-
-@open_bug("the connection keeps the last step that was refused")
-def test_a_refused_finish_has_no_effect(pool):
-    early = open_run(pool.file, run="r")
-    save(early, 0)
-    peer = ("import os, sys; from support.small_run import open_run, save; "
-            "save(open_run(sys.argv[1], run='r'), 1, [0]); os._exit(0)")
-    subprocess.run([sys.executable, "-c", peer, pool.file], check=True,
-                   env={**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)})
-    with pytest.raises(tidepool.Conflict):
-        early.finish(0)
-    try:
-        save(early, 1, [1, 2, 3])
-    except tidepool.Closed as error:
-        expect(False, str(error))
-    assert_published(pool.store, [0, 1])

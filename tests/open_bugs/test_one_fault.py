@@ -1,34 +1,16 @@
 """One faulty helper, store or etcd holds up work that the pool could do."""
 
 import errno
-import signal
-import subprocess
-import sys
 import time
 
 import tidepool
 from faults.rig.shim import Call
-from open_bugs.expecting import BugShown, expect, expect_soon, open_bug
+from open_bugs.expecting import BugShown, expect, open_bug
 from support.bucket import serve_bucket
 from support.etcd import set_space_alarm
 from support.processes import wait_until
 from support.sized_runs import KIB, Noise, write_step
-from support.writing import paused, published
-
-SEND_AGAIN = """
-import os, signal, sys, tidepool
-signal.signal(signal.SIGINT, lambda *_: os._exit(0))
-sim = tidepool.connect(sys.argv[1], uplink="private", open_timeout=120).open("jet", writer=0, writers=1)
-for number in range(3):
-    with sim.step(number) as step:
-        step.put("x", number)
-sim.flush()
-input("saved\\n")
-print("again", flush=True)
-with sim.step(1) as step:
-    step.put("x", 1)
-sim.flush()
-"""
+from support.writing import published
 
 
 def lose_store(site, helper):
@@ -66,24 +48,6 @@ def test_down_outlasts_many_unpublished_steps_in_a_slow_bucket(make_pool, connec
         done = pool.run("down", "--timeout", 5, check=False)
         pool.kill()
         expect(done.returncode == 0, done.stderr)
-
-
-@open_bug("it waits in one call to the library")
-def test_beginning_a_step_again_answers_ctrl_c_while_the_pool_is_silent(make_pool):
-    pool = make_pool()
-    with subprocess.Popen([sys.executable, "-c", SEND_AGAIN, pool.file], text=True,
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
-        try:
-            assert job.stdout.readline() == "saved\n"
-            with paused(pool):
-                print(file=job.stdin, flush=True)
-                assert job.stdout.readline() == "again\n"
-                time.sleep(2)
-                job.send_signal(signal.SIGINT)
-                expect_soon(lambda: job.poll() is not None, 5, "the job to end")
-            assert job.returncode == 0
-        finally:
-            job.kill()
 
 
 @open_bug("a helper that can get no lease counts as silent")

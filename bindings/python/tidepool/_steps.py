@@ -11,6 +11,7 @@ import numpy as np
 from . import _writing_abi as abi
 from ._arrays import address_of, as_array, as_cells
 from ._declaration import DTYPES, MAX_AXES, Field, c_attributes, c_field
+from ._ending import is_success
 from ._library import Outcome, Status, c_string, check, in_slices, outcome_of
 from .errors import Invalid, InvalidBlock
 
@@ -131,10 +132,11 @@ class StepWriter:
     def __enter__(self) -> "StepWriter":
         return self
 
-    def __exit__(self, failure: Optional[type[BaseException]], *_: object) -> None:
-        if failure is not None:
-            abi.step_abandon(self._handle, f"of {failure.__name__}".encode())
-        elif not self._is_abandoned:
+    def __exit__(self, _: object, cause: Optional[BaseException], __: object) -> None:
+        # After sys.exit(0) the step may lack arrays, and nothing else tells of its loss. So it stays open.
+        if not is_success(cause):
+            abi.step_abandon(self._handle, f"of {type(cause).__name__}".encode())
+        elif cause is None and not self._is_abandoned:
             self.submit()
 
     def _give_up(self, error: BaseException, subject: str) -> None:

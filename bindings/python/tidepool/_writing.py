@@ -47,7 +47,8 @@ class Simulation:
         except Invalid as error:
             raise InvalidBlock(*error.args) from None
         handle = abi.Step()
-        check(abi.step_begin(self._handle, number, c_time, c_cycle, handle), InvalidBlock)
+        check(in_slices(self._pool._limit(None), abi.step_begin, self._handle, number, c_time, c_cycle,
+                        handle), InvalidBlock)
         step = StepWriter(number, handle, self._step_fields, self._pool._limit(None), self._pool)
         if attributes:
             step.set_attributes(attributes)

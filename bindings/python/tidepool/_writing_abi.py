@@ -63,8 +63,8 @@ put_within = function("tidepool_put_within", c_void_p, c_char_p, c_double)
 put_sliced = function("tidepool_put_sliced", c_void_p, c_char_p, c_double, c_double)
 flush = function("tidepool_flush_marked", c_void_p, POINTER(c_uint64), c_double)
 finish = function("tidepool_finish", c_void_p, c_int64, c_double)
-step_begin = function("tidepool_step_begin", c_void_p, c_int64, POINTER(c_double), POINTER(c_int64),
-                      POINTER(Step))
+step_begin = function("tidepool_step_begin_within", c_void_p, c_int64, POINTER(c_double), POINTER(c_int64),
+                      POINTER(Step), c_double)
 step_put = function("tidepool_step_put_sliced", Step, c_char_p, c_char_p, c_size_t, Progress, c_double)
 step_attributes = function("tidepool_step_attributes", Step, POINTER(Attribute), c_size_t)
 step_submit = function("tidepool_step_submit", Step)

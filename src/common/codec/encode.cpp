@@ -129,12 +129,37 @@ Buffer encode_integers(CodecMode mode, const Extent& extent, ByteSpan values) {
   return keep(write_arrays<Code, Bits<T>>(header, extent), values);
 }
 
+// Each part was measured by itself. But a complex value with the fill value in only one part is data.
+template <class T>
+void count_half_filled(const CodecSettings& settings, ByteSpan values, Stats& stats) {
+  const T fill = fill_as<T>(settings.fill_value);
+  const T* const parts = cells_of<T>(values);
+  for (size_t component = 0; component < stats.components(); ++component) {
+    size_t count = 0;
+    for (size_t at = component; at < values.size() / sizeof(T); at += stats.components())
+      count += load<T>(parts + at) == fill && load<T>(parts + (at ^ 1U)) != fill ? 1 : 0;
+    if (count == 0) continue;
+    const Stats valid =
+        encode_uniform(std::as_bytes(std::span(&fill, 1)), count, fill_as<T>(std::nullopt)).stats;
+    for (Stats* figures : {&stats, &stats.parts[component]}) {
+      std::vector<Stats> own_parts = std::exchange(figures->parts, {});
+      figures->fill_count -= count;
+      figures->merge(valid);
+      figures->parts = std::move(own_parts);
+    }
+  }
+}
+
 // Not inlined, so that no arithmetic moves out from under the caller's DefaultFloatMode.
 [[gnu::noinline]] EncodedChunk encode(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
   if (components_of(settings.dtype) > 1) {
     EncodedChunk chunk = encode_components(settings, extent, values);
     if (chunk.bytes.size() > kRawHeaderBytes + values.size()) chunk.bytes = verbatim(Method::kRaw, values);
     chunk.stats.parts.push_back(measure_levels(settings, extent, values));
+    if (is_complex(settings.dtype) && chunk.stats.fill_count > 0)
+      (scalar_of(settings.dtype) == Dtype::kFloat32
+           ? count_half_filled<float>
+           : count_half_filled<double>)(settings, values, chunk.stats);
     return chunk;
   }
   return with_scalar(settings.dtype, [&]<class T>(T /*zero*/) -> EncodedChunk {

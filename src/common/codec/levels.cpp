@@ -38,8 +38,9 @@ void find_magnitudes(const T* values, size_t components, std::span<double> level
 }
 
 template <class T>
-size_t find_levels_as(const T* values, size_t components, std::optional<double> fill_value,
+size_t find_levels_as(const T* values, Dtype dtype, std::optional<double> fill_value,
                       std::span<double> levels) {
+  const size_t components = components_of(dtype);
   if (components == 1) {
     for (size_t i = 0; i < levels.size(); ++i) levels[i] = static_cast<double>(codec::load<T>(values + i));
   } else {
@@ -47,11 +48,13 @@ size_t find_levels_as(const T* values, size_t components, std::optional<double> 
   }
   if (!fill_value) return 0;
   const auto fill = static_cast<T>(*fill_value);
-  if (!std::isfinite(fill)) return 0;  // Such cells count as what they are.
+  if (!std::isfinite(fill)) return 0;              // Such cells count as what they are.
+  const size_t parts = is_complex(dtype) ? 2 : 1;  // A complex value without data has it in both.
   size_t filled = 0;
   for (double& level : levels) {
     bool found = false;
-    for (size_t component = 0; component < components; ++component) found |= codec::load<T>(values++) == fill;
+    for (size_t component = 0; component < components; component += parts, values += parts)
+      found |= codec::load<T>(values) == fill && codec::load<T>(values + parts - 1) == fill;
     if (found) level = std::numeric_limits<double>::quiet_NaN();
     filled += found ? 1 : 0;
   }
@@ -63,7 +66,7 @@ size_t find_levels_as(const T* values, size_t components, std::optional<double> 
 size_t find_levels(Dtype dtype, std::optional<double> fill_value, ByteSpan values, std::span<double> levels) {
   invariant(values.size() == levels.size() * size_of(dtype), "there is a level for each cell");
   return with_scalar(dtype, [&]<class T>(T /*zero*/) {
-    return find_levels_as(codec::cells_of<T>(values), components_of(dtype), fill_value, levels);
+    return find_levels_as(codec::cells_of<T>(values), dtype, fill_value, levels);
   });
 }
 

@@ -21,6 +21,9 @@ struct PoolName {
   MSGPACK_DEFINE(id, place)
 };
 
+// Raise it whenever a step that used to be refused for good can be published.
+constexpr uint32_t kRulesOfPublishing = 1;
+
 // Why a complete step does not publish.
 struct StepProblem {
   std::string message;
@@ -28,7 +31,8 @@ struct StepProblem {
   bool permanent = false;
   bool rests = false;      // The pool can do nothing about it, so it keeps no ledger from being parked.
   bool is_damage = false;  // It lasts until somebody mends the store.
-  MSGPACK_DEFINE(message, at_fault, permanent, rests, is_damage)
+  uint32_t rules = 0;      // The kRulesOfPublishing by which it is permanent.
+  MSGPACK_DEFINE(message, at_fault, permanent, rests, is_damage, rules)
 };
 
 enum class EpochKind : uint8_t {

@@ -38,10 +38,18 @@ std::optional<double> missing_value_of(const FieldSpec& field) {
   return as_cell(field, number.reals.empty() ? static_cast<double>(number.integers.at(0)) : number.reals[0]);
 }
 
-Result<> check_missing_value(const FieldSpec& field) {
+bool has_own_missing_value(const FieldSpec& field) {
   const std::optional<double> missing = missing_value_of(field);
-  if (!missing || field.bound == BoundKind::kLossless) return {};
-  if (field.fill_value && as_cell(field, *field.fill_value) == *missing) return {};
+  return missing && !(field.fill_value && as_cell(field, *field.fill_value) == *missing);
+}
+
+FieldSpec with_missing_value(FieldSpec field, const Attribute& mark) {
+  field.attributes = {{kMissingValue, mark}};
+  return field;
+}
+
+Result<> check_missing_value(const FieldSpec& field) {
+  if (field.bound == BoundKind::kLossless || !has_own_missing_value(field)) return {};
   return fail(
       Code::kInvalid,
       "field '{}': with an error bound only the fill value is stored exactly, so its missing_value would "
@@ -69,18 +77,24 @@ MarkTwins::MarkTwins(const FieldSpec& field) {
 }
 
 std::optional<Buffer> MarkTwins::replaced_in(ByteSpan cells) const {
-  std::optional<FreshBuffer> copy;
+  size_t found = 0;
   for (const auto [bits, mark] : twins_) {
-    size_t found = 0;
     for (size_t at = 0; at < cells.size(); at += sizeof bits)
       found += codec::load<uint64_t>(cells.data() + at) == bits ? 1 : 0;
-    if (found == 0) continue;
-    if (!copy) std::ranges::copy(cells, copy.emplace(cells.size()).bytes.begin());
+  }
+  if (found == 0) return std::nullopt;
+  const FreshBuffer copy(cells.size());
+  std::ranges::copy(cells, copy.bytes.begin());
+  replace_in(copy.bytes);
+  return copy.buffer;
+}
+
+void MarkTwins::replace_in(std::span<std::byte> cells) const {
+  for (const auto [bits, mark] : twins_) {
     for (size_t at = 0; at < cells.size(); at += sizeof bits) {
-      if (codec::load<uint64_t>(cells.data() + at) == bits) codec::store(copy->bytes.data() + at, mark);
+      if (codec::load<uint64_t>(cells.data() + at) == bits) codec::store(cells.data() + at, mark);
     }
   }
-  return copy ? std::optional(copy->buffer) : std::nullopt;
 }
 
 }  // namespace tp

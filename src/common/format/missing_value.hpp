@@ -14,6 +14,12 @@ double as_cell(const FieldSpec& field, double value);
 // As a cell holds it.
 std::optional<double> missing_value_of(const FieldSpec& field);
 
+// Whether it has one that is not its fill value too.
+bool has_own_missing_value(const FieldSpec& field);
+
+// The field with no attribute but this `missing_value`.
+FieldSpec with_missing_value(FieldSpec field, const Attribute& mark);
+
 // kInvalid if the error bound lets cells move onto it or off it. Stored runs may have been declared so.
 Result<> check_missing_value(const FieldSpec& field);
 
@@ -21,8 +27,8 @@ Result<> check_missing_value(const FieldSpec& field);
 std::vector<double> marks_of(const FieldSpec& field);
 
 // A solver's float64 cells may hold a mark in the other precision: 1.00000002e20, which is float32's 1e20,
-// where 1e20 is declared, or the reverse. Such a twin is sent as the mark itself, so that nothing after the
-// rank needs to know of it.
+// where 1e20 is declared, or the reverse. Such a twin is sent as the mark itself, if the
+// rank knows that.
 class MarkTwins {
  public:
   explicit MarkTwins(const FieldSpec& field);
@@ -30,6 +36,7 @@ class MarkTwins {
   [[nodiscard]] bool empty() const { return twins_.empty(); }
   // The cells with each twin replaced, or nothing if they have none.
   [[nodiscard]] std::optional<Buffer> replaced_in(ByteSpan cells) const;
+  void replace_in(std::span<std::byte> cells) const;
 
  private:
   struct Twin {

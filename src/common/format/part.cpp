@@ -166,6 +166,12 @@ Result<uint64_t> measure_part_table(PartTable& table) {
       return fail(Code::kInvalid, "a part has at most {} arrays and {} bytes", kMaxArraysInAPart,
                   kMaxPartBytes);
   }
+  if (table.repeated.size() > kMaxAttributeBytes / kLeastRepeatedBytes)
+    return fail(Code::kInvalid, "a part repeats too many attributes");
+  for (const auto& [name, repeated] : table.repeated) {
+    if ((!name.first.empty() && !check_name("a name", name.first)) || !check_name("a name", name.second))
+      return fail(Code::kInvalid, "a repeated attribute's name is impossible");
+  }
   return check_step_attributes(table.attributes).map([&] { return bytes; });
 }
 

@@ -19,6 +19,7 @@ constexpr size_t kMaxTextBytes = size_t{4} << 20;
 constexpr uint32_t kMaxLevels = 64;
 constexpr size_t kMaxFieldsInAStep = 4096;
 constexpr size_t kMaxArraysInAStep = size_t{1} << 24;
+constexpr size_t kLeastRepeatedBytes = 256;  // A shorter attribute is sent whenever it is given.
 constexpr uint64_t kMaxRows = uint64_t{1} << 48;
 
 enum class ArrayKind : uint8_t {
@@ -43,12 +44,15 @@ struct Section {
   double error = 0;     // The CodecSettings::error that it was encoded with.
   // The bytes of a scalar or text. Otherwise the statistics of all its boxes: see PartTable::read_stats().
   std::string_view value;
-  std::vector<Rim> rims;  // None, or one for each box. Their chunks follow those of the last box.
+  std::vector<Rim> rims;       // None, or one for each box. Their chunks follow those of the last box.
+  std::optional<double> mark;  // The field's `missing_value`, as far as its writer knew.
 
   static auto members(auto& s) {
-    return std::tie(s.name, s.units, s.kind, s.level, s.form, s.layout, s.error, s.value, s.rims);
+    return std::tie(s.name, s.units, s.kind, s.level, s.form, s.layout, s.error, s.value, s.rims, s.mark);
   }
-  void msgpack_pack(auto& packer) const { pack_members(packer, members(*this), rims.empty() ? 1 : 0); }
+  void msgpack_pack(auto& packer) const {
+    pack_members(packer, members(*this), mark ? 0 : rims.empty() ? 2 : 1);
+  }
   void msgpack_unpack(const msgpack::object& object) { unpack_members(object, members(*this)); }
 
   // These follow from the rest.
@@ -62,14 +66,31 @@ struct Section {
 // By the name of their field. Those of the run itself have an empty one.
 using StepAttributes = std::map<std::string, Attributes>;
 
+using AttributeName = std::pair<std::string, std::string>;  // Its field's, and its own.
+
+// Stands for a long value that its writer has sent with an earlier step.
+struct RepeatedAttribute {
+  Digest digest;
+  StepIndex sent = 0;
+  bool operator==(const RepeatedAttribute&) const = default;
+  MSGPACK_DEFINE(digest, sent)
+};
+using RepeatedAttributes = std::map<AttributeName, RepeatedAttribute>;
+
+inline Digest digest_of_attribute(const Attribute& value) { return digest_of(bytes_of(serialize(value))); }
+
 struct PartTable {
   // What sections share. A form is a field with no name, units or attributes.
   std::vector<FieldSpec> forms;
   std::vector<std::vector<CutBox>> layouts;  // No box is empty.
   std::vector<Section> sections;             // By name, then level. Each pair once.
   StepAttributes attributes;
-  MSGPACK_DEFINE(forms, layouts, sections, attributes)
+  RepeatedAttributes repeated;
   Buffer bytes;
+
+  static auto members(auto& t) { return std::tie(t.forms, t.layouts, t.sections, t.attributes, t.repeated); }
+  void msgpack_pack(auto& packer) const { pack_members(packer, members(*this), repeated.empty() ? 1 : 0); }
+  void msgpack_unpack(const msgpack::object& object) { unpack_members(object, members(*this)); }
 
   [[nodiscard]] FieldSpec field_of(const Section& section) const;  // With no attributes.
   // Of a section that has boxes. kCorrupt unless they are plausible.

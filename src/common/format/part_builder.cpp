@@ -58,6 +58,8 @@ class PartMaker {
     return measure_part_table(table_).map([&](uint64_t bytes) {
       raw_bytes_ = bytes;
       digests_.push_back(digest_of(bytes_of(serialize(table_))));
+      table_.repeated = contents.repeated;
+      for (const auto& [name, repeated] : table_.repeated) table_.attributes[name.first].erase(name.second);
     });
   }
 
@@ -70,6 +72,7 @@ class PartMaker {
     header.chunks.resize(1);
     record_.body.resize(1);
     for (size_t i = 0; i < groups_.size(); ++i) {
+      table_.sections[i].mark = missing_value_of(*groups_[i].front()->field);
       if (has_boxes(table_.sections[i].kind)) encode_section(table_.sections[i], groups_[i]);
     }
     const Buffer& table = record_.body.front() = Buffer(serialize(table_));
@@ -111,6 +114,8 @@ class PartMaker {
   void encode_section(Section& section, ArrayGroup group) {
     const FieldSpec& field = *group.front()->field;
     const MarkTwins twins(field);
+    // A restarted writer may not know the missing value, so that must not bear on the digest.
+    const MarkTwins fill_twins(table_.forms[section.form]);
     std::optional<ValueRange> range;
     raw_.clear();
     const bool has_rims = !field.holes && field.nodal != decltype(field.nodal){};
@@ -122,6 +127,11 @@ class PartMaker {
         const ByteSpan given = array->values.subspan(chunk.offset, chunk.size);
         raw_.push_back({chunk.box.folded(), twins.replaced_in(given).value_or(Buffer::borrow(given)),
                         !is_in_rim(chunk, array->box)});
+        if (raw_.back().counts) {
+          const Buffer hashed = section.mark ? fill_twins.replaced_in(given).value_or(Buffer::borrow(given))
+                                             : raw_.back().values;
+          digests_.push_back(digest_of(hashed.span()));
+        }
         if (!counts_in_range(field, chunk, array->box)) continue;
         if (const auto own = value_range(field.dtype, raw_.back().values.span(), field.fill_value))
           range = range ? ValueRange{std::min(range->min, own->min), std::max(range->max, own->max)} : *own;
@@ -131,7 +141,6 @@ class PartMaker {
     const CodecSettings settings = codec_settings(field, range ? scale_of(field, *range) : 0);
     Stats stats;
     for (const auto& [extent, values, counts] : raw_) {
-      if (counts) digests_.push_back(digest_of(values.span()));
       EncodedChunk encoded = encode_chunk(settings, extent, values.span());
       if (counts) stats.merge(encoded.stats);
       record_.header.chunks.push_back(

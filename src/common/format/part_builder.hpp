@@ -24,6 +24,7 @@ struct PartContents {
   std::vector<PartArray> arrays;
   // All that the writer gave with this step. Those in a PartArray's field are not sent.
   StepAttributes attributes;
+  RepeatedAttributes repeated;  // Of those, the ones to leave out. The digest does not depend on it.
 };
 
 struct PartPlace {

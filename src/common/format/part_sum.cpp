@@ -1,5 +1,6 @@
 #include "common/format/part_sum.hpp"
 
+#include <bit>
 #include <cmath>
 #include <set>
 
@@ -25,14 +26,16 @@ struct Term {
 
 // The sections that each FieldSum is made of, in the order of the sum.
 auto group_terms(std::span<const Summand> summands, const NameRange& range) {
-  using Key = std::tuple<std::string_view, uint32_t, ArrayKind, uint32_t, std::string_view, std::string_view>;
+  using Key = std::tuple<std::string_view, uint32_t, ArrayKind, uint32_t, std::string_view, std::string_view,
+                         uint64_t>;
   std::map<Key, std::vector<Term>> groups;
   for (const Summand& summand : summands) {
     auto next = groups.begin();  // Most parts have the same fields, so the hint spares the search.
     for (const Section& section : summand.table->sections) {
       if (!range.has(section.name)) continue;
       const Key key(section.name, section.level, section.kind, summand.forms[section.form], section.units,
-                    has_boxes(section.kind) ? "" : section.value);
+                    has_boxes(section.kind) ? "" : section.value,
+                    std::bit_cast<uint64_t>(section.mark.value_or(NAN)));
       next = groups.try_emplace(next, key);
       (next++)->second.push_back({&summand, &section});
     }
@@ -45,6 +48,7 @@ Result<FieldSum> sum_terms(std::span<const Term> terms, DistinctValues<std::vect
   FieldSum field{std::string(first.name), std::string(first.units), first.kind, first.level,
                  terms.front().from->forms[first.form]};
   if (!has_boxes(first.kind)) field.value = first.value;
+  field.mark = first.mark;
   std::vector<PartBoxes> roster;
   std::vector<Stats> stats;
   stats.reserve(terms.size());
@@ -132,9 +136,12 @@ Result<PartSum> sum_parts(const std::map<uint32_t, PartTable>& tables, const Nam
     Summand& summand = summands.emplace_back(Summand{part, &table});
     for (const FieldSpec& form : table.forms) summand.forms.push_back(forms.position_of(form));
     for (const auto& layout : table.layouts) summand.layouts.push_back(layouts.position_of(layout));
-    if (range.from.empty() && !table.attributes.empty() &&
-        std::ranges::count(sum.attributes, table.attributes, &GivenAttributes::attributes) == 0)
-      sum.attributes.push_back({part, table.attributes});
+    const auto is_same = [&](const GivenAttributes& given) {
+      return given.attributes == summand.table->attributes && given.repeated == summand.table->repeated;
+    };
+    if (range.from.empty() && !(table.attributes.empty() && table.repeated.empty()) &&
+        std::ranges::none_of(sum.attributes, is_same))
+      sum.attributes.push_back({part, table.attributes, table.repeated});
   }
   uint64_t bytes = 0;
   for (const auto& [key, terms] : group_terms(summands, range)) {

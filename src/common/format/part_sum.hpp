@@ -20,7 +20,9 @@ struct FieldSum {
   // For each entry of the roster, as Section has them.
   std::vector<uint32_t> first_chunks;
   std::vector<uint32_t> chunk_counts;
-  MSGPACK_DEFINE(name, units, kind, level, form, roster, value, error, stats, first_chunks, chunk_counts)
+  std::optional<double> mark;
+  MSGPACK_DEFINE(name, units, kind, level, form, roster, value, error, stats, first_chunks, chunk_counts,
+                 mark)
 };
 
 struct PartBoxes {
@@ -32,7 +34,8 @@ struct PartBoxes {
 struct GivenAttributes {
   uint32_t part = 0;  // The first that gave just these.
   StepAttributes attributes;
-  MSGPACK_DEFINE(part, attributes)
+  RepeatedAttributes repeated;
+  MSGPACK_DEFINE(part, attributes, repeated)
 };
 
 struct PartSum {

@@ -22,7 +22,14 @@ struct WholeField {
   uint64_t stored_bytes = 0;
   double error = 0;  // As FieldResult has it.
   FileRange section;
-  MSGPACK_DEFINE(name, units, kind, level, form, boxes, cells, stored_bytes, error, section)
+  std::optional<double> mark;  // Its `missing_value`, if cells may still hold that number's twin.
+
+  static auto members(auto& f) {
+    return std::tie(f.name, f.units, f.kind, f.level, f.form, f.boxes, f.cells, f.stored_bytes, f.error,
+                    f.section, f.mark);
+  }
+  void msgpack_pack(auto& packer) const { pack_members(packer, members(*this), mark ? 0 : 1); }
+  void msgpack_unpack(const msgpack::object& object) { unpack_members(object, members(*this)); }
 };
 
 struct WholeStep {

@@ -69,6 +69,27 @@ Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const S
   });
 }
 
+Result<StepAttributes> recall_attributes(Store& store, const RunId& run, StepIndex published,
+                                         const RepeatedAttributes& repeated) {
+  std::map<StepIndex, RepeatedAttributes, std::greater<>> by_step;
+  for (const auto& one : repeated) {
+    if (one.second.sent < published) by_step[one.second.sent].insert(one);
+  }
+  AttributeHistory history(store, run);
+  StepAttributes values;
+  for (const auto& [step, wanted] : by_step) {
+    const Result<AttributeHistory::Stack> stack = history.stack_at(step);
+    if (!stack) return fail(stack.error());
+    StepAttributes held = flatten_layers(stack->layers);
+    for (const auto& [name, attribute] : wanted) {
+      Attribute& value = held[name.first][name.second];
+      if (digest_of_attribute(value) == attribute.digest && value != Attribute())
+        values[name.first][name.second] = std::move(value);
+    }
+  }
+  return values;
+}
+
 Result<> AttributeHistory::load(StepIndex step, Layers& layers) {
   if (const std::lock_guard lock(fork_lock()); recent_.contains(step)) layers[step] = recent_.at(step);
   if (layers.contains(step)) return {};

@@ -21,6 +21,10 @@ Result<AttributeChanges> decode_attribute_changes(StepIndex step, ByteSpan bytes
 // Stores those that differ from what holds so far. The step before must be published, and this one not yet.
 Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const StepAttributes& given);
 
+// The values that these stand for, as far as the first `published` steps have them.
+Result<StepAttributes> recall_attributes(Store& store, const RunId& run, StepIndex published,
+                                         const RepeatedAttributes& repeated);
+
 // Thread-safe. It remembers the files that it read last, since the next step mostly needs the same.
 class AttributeHistory {
  public:

@@ -64,6 +64,7 @@ tidepool_results_sample sample_of(const Step& step, const FieldResult* field) {
   if (field == nullptr) return sample;
   sample.dimensions = static_cast<int>(step.spec(*field).rank());
   sample.components = static_cast<int>(values_in(step.spec(*field).dtype));
+  sample.kind = static_cast<tidepool_results_kind>(step.outline().entry(field->field).kind);
   sample.dtype = static_cast<tidepool_dtype>(public_code(step.spec(*field).dtype));
   std::ranges::copy(padded_shape(step.spec(*field)), sample.shape);
   return sample;

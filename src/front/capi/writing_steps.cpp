@@ -118,10 +118,15 @@ using namespace tp::capi;  // NOLINT(google-build-using-namespace)
 
 tidepool_status tidepool_step_begin(tidepool_sim* sim, int64_t number, const double* time,
                                     const int64_t* cycle, tidepool_step* step) {
+  return tidepool_step_begin_within(sim, number, time, cycle, step, TIDEPOOL_FOREVER);
+}
+
+tidepool_status tidepool_step_begin_within(tidepool_sim* sim, int64_t number, const double* time,
+                                           const int64_t* cycle, tidepool_step* step, double seconds) {
   if (step != nullptr) *step = {sim, 0};
   return with_seat(sim, [&](Writer& writer, Writer::Seated seat) -> Result<> {
     if (step == nullptr) return null_argument("step");
-    return writer.begin_step(seat, number, {optional_at(cycle), optional_at(time)})
+    return writer.begin_step(seat, number, {optional_at(cycle), optional_at(time)}, sim->pool.limit(seconds))
         .map([&](uint64_t attempt) { step->attempt = attempt; });
   });
 }

@@ -9,6 +9,7 @@
 #include "helper/node/tidy.hpp"
 #include "helper/publish/collector.hpp"
 #include "helper/publish/holder_census.hpp"
+#include "helper/publish/step_attributes.hpp"
 #include "helper/publish/whole_steps.hpp"
 
 namespace tp {
@@ -53,7 +54,10 @@ uint64_t guess_memory(const Declaration& declaration, size_t blocks) {
 
 StepProblem problem_of(std::string message, std::vector<Slot> at_fault, bool permanent = false) {
   at_fault.resize(std::min(at_fault.size(), kMostAtFault));
-  return {std::move(message), std::move(at_fault), permanent};
+  return {.message = std::move(message),
+          .at_fault = std::move(at_fault),
+          .permanent = permanent,
+          .rules = kRulesOfPublishing};
 }
 
 Publication without_records(const Declaration& declaration, StepIndex step, Collection collection) {
@@ -207,11 +211,8 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
                           problem_of(std::move(fault->message), std::move(fault->slots), true)};
   }
   times.mark(StageTimes::kIndexes);
-  const std::optional<Digest> attributes =
-      index.attributes.empty() ? std::nullopt
-                               : std::optional(digest_of(bytes_of(serialize(index.attributes))));
-  const bool change_nothing = co_await procession->repeats(step.step, attributes);
-  if (change_nothing) index.attributes.clear();
+  const Result<> settled = co_await settle_attributes(node_, step, *draft, *procession);
+  if (!settled) co_return fail(settled.error());
   // The run must not tell of a step that is never published, and attributes build on those of earlier steps.
   if (!remark.empty() || !index.attributes.empty()) {
     co_await procession->reach(Procession::Gate::kVisible, step.step);

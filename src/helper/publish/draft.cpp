@@ -56,6 +56,7 @@ class Drafter {
     } else {
       place_value(total.value.first(), form, field);
     }
+    draft_.index.marks.push_back(total.marks);
     draft_.index.described.fields.push_back(whole_.spec_of(field));
     Buffers& section = draft_.index.places.back();
     FieldResult& figures = draft_.index.figures.back();
@@ -69,23 +70,22 @@ class Drafter {
     whole_.fields.push_back(std::move(field));
   }
 
-  void add(const std::string& owner, const std::string& name, const Testimony<Attribute>& attribute) {
+  void add(const std::string& owner, const std::string& name, const Testimony<AttributeWord>& attribute) {
     if (const auto& other = attribute.dissent()) {
       return leave_out(fmt::format("attribute '{}'{}", name, owner.empty() ? "" : " of '" + owner + "'"),
                        attribute.first().first, other->first);
     }
-    draft_.index.attributes[owner][name] = attribute.first().second;
+    const AttributeWord& word = attribute.first().second;
+    if (word.value) {
+      draft_.index.attributes[owner][name] = *word.value;
+    } else {
+      draft_.index.repeated[{owner, name}] = word.stand_in;
+    }
   }
 
   void leave_out(std::string_view what, uint32_t one, uint32_t other) {
-    constexpr size_t kMostNamed = 4;
-    if (++left_out_ > kMostNamed + 1) return;
-    if (!draft_.remark.empty()) draft_.remark += "; ";
-    draft_.remark +=
-        left_out_ > kMostNamed
-            ? "and so on"
-            : fmt::format("writers {} and {} disagree on {}, so the step is published without it", one, other,
-                          what);
+    draft_.add_remark(fmt::format("writers {} and {} disagree on {}, so the step is published without it",
+                                  one, other, what));
   }
 
   void place_boxes(const FieldTotal& total, WholeField& field) {
@@ -166,7 +166,6 @@ class Drafter {
       tables_;  // First columns.
   uint64_t value_bytes_ = 0;
   uint64_t section_bytes_ = 0;  // But for layouts, which fields share.
-  size_t left_out_ = 0;
 };
 
 Buffers section_of(const IndexDraft& index, size_t field, const FieldResult& figures) {
@@ -189,6 +188,14 @@ Result<> list_for_analyses(StepDraft& draft) {
 }
 
 }  // namespace
+
+void StepDraft::add_remark(std::string_view sentence) {
+  constexpr int kMostNamed = 4;
+  constexpr std::string_view kMore = "and so on";
+  if (remark.ends_with(kMore)) return;
+  if (!remark.empty()) remark += "; ";
+  remark += std::ranges::count(remark, ';') < kMostNamed ? sentence : kMore;
+}
 
 StepDraft draft_blocks(const Declaration& declaration, StepIndex step,
                        std::span<const PackedRecord> records) {

@@ -12,6 +12,8 @@ struct IndexDraft {
   std::vector<FieldResult> figures;  // Likewise, if the section lacks them. They have no blocks.
   Declaration described;             // Has each of those fields, for the analyses.
   StepAttributes attributes;         // Those that came with the step.
+  RepeatedAttributes repeated;       // Those of them whose values are yet to be found.
+  std::vector<decltype(FieldTotal::marks)> marks;  // For each field.
   std::vector<Digest> endings;
 };
 
@@ -20,6 +22,9 @@ struct StepDraft {
   std::string remark;
   std::optional<TilingFault> fault;
   IndexDraft index;
+
+  // Only the first few are kept.
+  void add_remark(std::string_view sentence);
 };
 
 // Of a declared run's step.

@@ -7,6 +7,7 @@
 
 #include "common/async/inbox.hpp"
 #include "common/async/task.hpp"
+#include "common/format/attributes.hpp"
 #include "common/protocol/names.hpp"
 
 namespace tp {
@@ -19,8 +20,15 @@ class Procession {
     kVisible,
   };
 
-  // The step before `first` must be visible.
-  Procession(Loop& loop, StepIndex first) : moved_(loop) { next_.fill(first); }
+  using Marks = Attributes;  // The `missing_value` of each field that has one.
+
+  // The step before `first` must be visible. `earlier` may be the run's last procession.
+  Procession(Loop& loop, StepIndex first, const Procession* earlier = nullptr)
+      : unknown_steps_(first), moved_(loop) {
+    next_.fill(first);
+    if (earlier != nullptr && earlier->next_at(Gate::kVisible) == first)
+      std::tie(unknown_steps_, marks_) = std::tie(earlier->unknown_steps_, earlier->marks_);
+  }
 
   // True once all steps before `step` have passed the gate, but for the last `slack`. False if it is out.
   Task<bool> reach(Gate gate, StepIndex step, StepIndex slack = 0) {
@@ -29,18 +37,35 @@ class Procession {
   }
   void pass(Gate gate, StepIndex step) {
     next_.at(static_cast<size_t>(gate)) = step + 1;
-    if (gate == Gate::kVisible) attributes_.erase(attributes_.begin(), attributes_.lower_bound(step));
+    if (gate == Gate::kVisible) {
+      marks_ = marks_through(step);
+      told_.erase(told_.begin(), told_.lower_bound(step));
+    }
     moved_.notify();
   }
   // Whether the step before has the same attributes. Each step must tell the digest of its own, if it has
-  // any.
-  Task<bool> repeats(StepIndex step, std::optional<Digest> attributes) {
-    attributes_[step] = attributes;
+  // any, and the marks among them.
+  Task<bool> repeats(StepIndex step, std::optional<Digest> attributes, Marks marks) {
+    told_[step] = {attributes, std::move(marks)};
     moved_.notify();
-    while (attributes && has(step) && next_at(Gate::kVisible) < step && !attributes_.contains(step - 1))
+    while (attributes && has(step) && next_at(Gate::kVisible) < step && !told_.contains(step - 1))
       co_await moved_.until(Instant::max());
-    const auto before = attributes_.find(step - 1);
-    co_return attributes&& before != attributes_.end() && before->second == attributes;
+    const auto before = told_.find(step - 1);
+    co_return attributes&& before != told_.end() && before->second.attributes == attributes;
+  }
+  // The marks of so many of the run's first steps are known only to the store.
+  [[nodiscard]] StepIndex unknown_steps() const { return unknown_steps_; }
+  void learn(Marks of_unknown_steps) {
+    marks_.merge(of_unknown_steps);
+    unknown_steps_ = 0;
+  }
+  // Those that hold in the step, unless it is out.
+  Task<Marks> marks_at(StepIndex step) {
+    for (StepIndex next = next_at(Gate::kVisible); next < step; ++next) {
+      while (has(step) && next_at(Gate::kVisible) <= next && !told_.contains(next))
+        co_await moved_.until(Instant::max());
+    }
+    co_return marks_through(step);
   }
   // This step and all after it drop out.
   void cut(StepIndex step) {
@@ -52,9 +77,24 @@ class Procession {
   [[nodiscard]] StepIndex next_at(Gate gate) const { return next_.at(static_cast<size_t>(gate)); }
 
  private:
+  struct Told {
+    std::optional<Digest> attributes;
+    Marks marks;
+  };
+
+  [[nodiscard]] Marks marks_through(StepIndex step) const {
+    Marks marks = marks_;
+    for (auto one = told_.begin(); one != told_.end() && one->first <= step; ++one) {
+      for (const auto& [field, mark] : one->second.marks) marks[field] = mark;
+    }
+    return marks;
+  }
+
   std::array<StepIndex, 3> next_{};
   StepIndex end_ = std::numeric_limits<StepIndex>::max();
-  std::map<StepIndex, std::optional<Digest>> attributes_;
+  std::map<StepIndex, Told> told_;
+  StepIndex unknown_steps_;
+  Marks marks_;  // Of the visible steps after those.
   Signal moved_;
 };
 

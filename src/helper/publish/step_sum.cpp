@@ -38,6 +38,14 @@ void end_range_at(StepSum& sum, std::string name) {
   sum.range.until = std::move(name);
 }
 
+// If they agree, `kept` gets the best way to the value that either has.
+bool agree_on_attribute(AttributeWord& kept, AttributeWord& other) {
+  if (kept.stand_in.digest != other.stand_in.digest) return false;
+  kept.stand_in.sent = std::max(kept.stand_in.sent, other.stand_in.sent);
+  if (!kept.value) kept.value = std::move(other.value);
+  return true;
+}
+
 void add_attributes(StepSum& sum, uint32_t seat, const std::string& owner, Attributes given) {
   while (!given.empty() && sum.attribute_bytes <= kMaxAttributeBytes) {
     Attributes one;
@@ -45,7 +53,8 @@ void add_attributes(StepSum& sum, uint32_t seat, const std::string& owner, Attri
     size_t& largest = sum.attribute_sizes[{owner, name}];
     if (const size_t size = size_in_bytes(one); size > largest)
       sum.attribute_bytes += size - std::exchange(largest, size);
-    sum.attributes[{owner, name}].add({seat, std::move(value)}, std::equal_to<>());
+    const RepeatedAttribute stand_in{digest_of_attribute(value)};
+    sum.attributes[{owner, name}].add({seat, {stand_in, std::move(value)}}, agree_on_attribute);
   }
 }
 
@@ -72,6 +81,8 @@ void StepSum::add(SummedPack pack) {
     for (const PartBoxes& entry : sum.rosters[field.roster]) {
       seat = std::min(seat, owned->seat(entry.part));
       total.boxes += sum.layouts[entry.layout].size();
+      if (total.marks.size() < 2 && (!has_boxes(field.kind) || !sum.layouts[entry.layout].empty()))
+        total.marks.emplace(field.mark, owned->seat(entry.part));
     }
     const auto merged_bytes = [&] {
       if (total.terms.empty()) return uint64_t{0};
@@ -100,6 +111,11 @@ void StepSum::add(SummedPack pack) {
     if (!range.from.empty()) break;
     for (auto& [owner, named] : given.attributes)
       add_attributes(*this, owned->seat(given.part), owner, std::move(named));
+    for (const auto& [name, stand_in] : given.repeated) {
+      if (attribute_bytes > kMaxAttributeBytes) break;
+      if (attribute_sizes.emplace(name, kLeastRepeatedBytes).second) attribute_bytes += kLeastRepeatedBytes;
+      attributes[name].add({owned->seat(given.part), {stand_in}}, agree_on_attribute);
+    }
   }
   for (const auto& layout : sum.layouts) layout_bytes += std::span(layout).size_bytes();
   packs.push_back(std::move(owned));

@@ -46,10 +46,16 @@ struct FieldKind {
   FieldSpec spec;
 };
 
+struct AttributeWord {
+  RepeatedAttribute stand_in;
+  std::optional<Attribute> value;  // Unless every writer that gives it has left it out.
+};
+
 // One field on one level, over all packs.
 struct FieldTotal {
   Testimony<FieldKind> form;
   Testimony<std::string> value;
+  std::map<std::optional<double>, uint32_t> marks;  // Two at most, each with a seat that has cells.
   Stats stats;
   double error = 0;
   // Each with its pack's position. They have no statistics or values.
@@ -64,10 +70,10 @@ struct StepSum {
   size_t names_before = 0;  // In earlier ranges.
   uint64_t arrays_before = 0;
   std::vector<std::unique_ptr<const SummedPack>> packs;
-  std::map<std::pair<std::string, uint32_t>, FieldTotal> fields;                   // By name and level.
-  std::map<std::pair<std::string, std::string>, Testimony<Attribute>> attributes;  // By field and name.
+  std::map<std::pair<std::string, uint32_t>, FieldTotal> fields;  // By name and level.
+  std::map<AttributeName, Testimony<AttributeWord>> attributes;
 
-  std::map<std::pair<std::string, std::string>, size_t> attribute_sizes;  // Of the largest value of each.
+  std::map<AttributeName, size_t> attribute_sizes;  // Of the largest value of each.
   uint64_t attribute_bytes = 0;  // Their total. No further attribute is kept once it is past the limit.
   uint64_t field_bytes = 0;
   uint64_t layout_bytes = 0;

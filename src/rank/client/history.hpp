@@ -15,6 +15,8 @@ class History {
 
   // Call it before a COMMIT leaves. The commit is in progress for as long as the result is kept.
   [[nodiscard]] std::shared_ptr<void> begin_commit(const OutgoingBlock& block);
+  // The user has heard that it may be saved.
+  void note_doubt(const OutgoingBlock& block) { committed_[block.key()]; }
   void note_saved(const OutgoingBlock& block);
   void note_rejected(const OutgoingBlock& block) { committed_[block.key()].rejected = block.digest; }
   // The run has ended without this block, whatever commits are still on their way.

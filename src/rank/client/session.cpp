@@ -157,6 +157,7 @@ class Session::State {
     run.seats.end_attempt(ending);
     if (!report && report.error().code == Code::kConflict && ending.is_presumed_new)
       report = co_await seek_elsewhere(run, ending, report.error(), called + kAnswerBy);
+    if (report && report->outcome == Outcome::kInDoubt) run.history.note_doubt(ending);
     if (report && report->outcome == Outcome::kSaved) run.seats.note_saved(ending);
     if (!report) run.seats.note_refused(ending, report.error());
     run.seats.forget_before(run.history.published());

@@ -14,6 +14,14 @@ uint64_t counted_bytes(const StepPiece& piece) {
   return has_boxes(piece.kind) ? piece.box.cells() * counted_size(piece.field->dtype) : piece.stored_bytes();
 }
 
+// Each component has statistics of its own, as have the magnitude and all values together.
+uint64_t most_bytes_of_statistics(uint64_t components, uint64_t cells) {
+  const auto of_values = [](uint64_t count) {
+    return count == 0 ? 0 : 300 + 7 * std::min(count, kMaxLogBins);
+  };
+  return of_values(components * cells) + (components > 1 ? (components + 1) * of_values(cells) : 0);
+}
+
 StepPiece piece_of(const StepPiece& array, const Box& cut) {
   const FieldSpec& field = *array.field;
   StepPiece piece = array;
@@ -43,8 +51,18 @@ void cut_into_pieces(const StepPiece& array, std::vector<StepPiece>& pieces) {
     pieces.push_back(piece_of(array, chunk.box));
 }
 
+uint64_t Cutter::table_bytes(const StepPiece& piece) const {
+  if (!has_boxes(piece.kind)) return piece.stored_bytes();
+  const uint64_t components = components_of(piece.field->dtype);
+  const uint64_t before = components > 1 && cells_.contains(piece.field) ? cells_.at(piece.field) : 0;
+  return most_bytes_of_statistics(components, before + piece.box.cells() + 1) -
+         most_bytes_of_statistics(components, before);
+}
+
 bool Cutter::is_full_for(const StepPiece& piece) const {
-  return part_.arrays.size() == kMaxArraysInAPart ||
+  constexpr uint64_t kBytesToDescribeAnArray = 640;
+  return table_bytes_ + table_bytes(piece) + part_.arrays.size() * kBytesToDescribeAnArray > kMaxTableBytes ||
+         part_.arrays.size() == kMaxArraysInAPart ||
          (!part_.arrays.empty() && counted_bytes_ + counted_bytes(piece) > kFullPartBytes);
 }
 
@@ -64,7 +82,8 @@ Result<> Cutter::check_limits(const StepPiece& piece) const {
 
 RawPart Cutter::cut() {
   spare_ = {};
-  counted_bytes_ = 0;
+  counted_bytes_ = table_bytes_ = 0;
+  cells_.clear();
   return std::exchange(part_, {.n = part_.n + 1});
 }
 
@@ -87,6 +106,8 @@ void Cutter::add(const StepPiece& piece, Slab own) {
       {piece.field, piece.kind, piece.level, piece.box, {copy, bytes}, piece.inset, piece.rim});
   part_.held_bytes += sizeof(PartArray);
   counted_bytes_ += counted_bytes(piece);
+  table_bytes_ += table_bytes(piece);
+  if (components_of(piece.field->dtype) > 1) cells_[piece.field] += piece.box.cells() + 1;
   ++arrays_in_step_;
 }
 

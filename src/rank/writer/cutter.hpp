@@ -33,6 +33,7 @@ class Cutter {
   RawPart cut();
 
   [[nodiscard]] size_t held_bytes() const { return part_.held_bytes; }
+  [[nodiscard]] bool has_values() const { return !part_.slabs.empty(); }
   // What is left of the shared slab.
   [[nodiscard]] std::span<std::byte> spare() const { return spare_; }
   void share(Slab slab);
@@ -40,9 +41,14 @@ class Cutter {
   void add(const StepPiece& piece, Slab own);
 
  private:
+  // At most what the piece adds to the part's table.
+  [[nodiscard]] uint64_t table_bytes(const StepPiece& piece) const;
+
   RawPart part_;
   std::span<std::byte> spare_;
   uint64_t counted_bytes_ = 0;
+  uint64_t table_bytes_ = 0;
+  std::unordered_map<const FieldSpec*, uint64_t> cells_;  // In the part, of the fields that have components.
   size_t arrays_in_step_ = 0;
 };
 

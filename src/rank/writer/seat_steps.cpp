@@ -15,6 +15,7 @@ void SeatSteps::learn(const SeatPlace& place) {
   if (in_hand_) return;
   is_overtaken_ = false;
   if (place.next <= next_) return;
+  sent_.forget(0);  // Its steps may have had other indexes.
   next_ = place.next;
   last_ = place.last;
 }
@@ -92,8 +93,11 @@ Result<PartJob> SeatSteps::cut_ending(const AttemptRef& attempt) {
     return fail(Code::kInvalid, "{} cannot end while a put to it is under way", describe(attempt->number));
   attempt->state = AttemptState::kHeld;
   attempt->marks = attempt->catalog->given_marks();
-  attempt->raw_ending_bytes = attempt->cutter.held_bytes();
-  return PartJob{attempt, std::move(attempt->catalog), attempt->cutter.cut()};
+  attempt->raw_ending_bytes = attempt->cutter.held_bytes() + attempt->catalog->attribute_bytes();
+  if (!attempt->cutter.has_values()) unasked_bytes_ += SlabCache::capacity_for(attempt->raw_ending_bytes);
+  SentAttributes::Sorted sorted = sent_.sort(attempt->index, attempt->catalog->attributes());
+  attempt->long_attributes = std::move(sorted.fresh);
+  return PartJob{attempt, std::move(attempt->catalog), attempt->cutter.cut(), {}, std::move(sorted.repeated)};
 }
 
 void SeatSteps::queue(const AttemptRef& attempt, pid_t thread) {
@@ -106,6 +110,7 @@ void SeatSteps::queue(const AttemptRef& attempt, pid_t thread) {
 void SeatSteps::pass(const StepAttempt& attempt) {
   marks_.note(attempt.index, attempt.marks);
   if (attempt.index == next_) {
+    sent_.note(attempt.long_attributes);
     ++next_;
     last_ = attempt.number;
   }
@@ -158,6 +163,7 @@ void SeatSteps::give_up(const AttemptRef& attempt, const Error& why) {
     if (!later->is_settled() && later->index >= attempt->index) drop(*later, follows);
   }
   marks_.forget_from(attempt->index);
+  sent_.forget(attempt->index);
   next_ = attempt->index;
   last_ = attempt->number_before;
 }

@@ -5,6 +5,7 @@
 #include "common/protocol/find_step.hpp"
 #include "rank/writer/backlog.hpp"
 #include "rank/writer/cutter.hpp"
+#include "rank/writer/sent_attributes.hpp"
 
 namespace tp {
 
@@ -37,6 +38,7 @@ struct StepAttempt {
   size_t raw_ending_bytes = 0;
   std::optional<OutgoingBlock> ending;  // Once it is built, until it is queued.
   StepAttributes marks;                 // Those that it gives, once it has all its parts.
+  RepeatedAttributes long_attributes;   // Likewise, of those that it sends in full.
 
   [[nodiscard]] bool is_settled() const { return state >= State::kSaved; }
 };
@@ -49,6 +51,7 @@ struct PartJob {
   std::shared_ptr<StepCatalog> catalog;
   RawPart raw;
   std::optional<Backlog::Ticket> ticket;  // An ending has none.
+  RepeatedAttributes repeated;
 };
 
 class SeatSteps {
@@ -57,10 +60,18 @@ class SeatSteps {
       : declaration_(declaration), backlog_(backlog), seat_(seat) {}
 
   [[nodiscard]] uint32_t seat() const { return seat_; }
+  [[nodiscard]] StepIndex next() const { return next_; }
   // Such as: step 41 of writer 3 of jet/7.
   [[nodiscard]] std::string describe(int64_t number) const;
   // What the pool has said of the seat.
   void learn(const SeatPlace& place);
+
+  // The step is published without something that its writers disagree on.
+  void note_dispute(StepIndex step) { sent_.forget(step, step + 1); }
+
+  // Only arrays ask for room in the buffer, so a long row of steps without any must do so too.
+  [[nodiscard]] bool must_ask_for_room() const { return unasked_bytes_ > kMaxAttributeBytes; }
+  void note_room() { unasked_bytes_ = 0; }
 
   [[nodiscard]] bool is_overtaken() const { return is_overtaken_; }
   // True if only the pool can know which step has this number.
@@ -87,6 +98,8 @@ class SeatSteps {
   // For a connection that closes: an error if a step is in hand, which is abandoned.
   Result<> take_unended();
 
+  // True if only another connection can have ended this step.
+  [[nodiscard]] bool is_beyond(int64_t number) const { return !in_hand_ && number > last_; }
   // The index of this step, if the run can end with it.
   [[nodiscard]] Result<StepIndex> index_of_last(int64_t number) const;
 
@@ -106,10 +119,12 @@ class SeatSteps {
   std::optional<int64_t> last_;
   bool is_overtaken_ = false;  // Another program has ended steps that those do not count.
   uint64_t serials_ = 0;
+  size_t unasked_bytes_ = 0;
   AttemptRef in_hand_;  // Open or held.
   std::map<uint64_t, AttemptRef> unsaved_;
   std::map<Backlog::Ticket, AttemptRef> by_ticket_;
   LastingMarks marks_;
+  SentAttributes sent_;
 };
 
 }  // namespace tp

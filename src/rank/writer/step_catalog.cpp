@@ -30,9 +30,7 @@ Result<> check_late_mark(const FieldSpec& taken, const Attributes& mark) {
   marked.attributes = mark;
   if (Result<> exact = check_missing_value(marked); !exact) return exact;
   const auto moves_cells = [](const FieldSpec& field) {
-    const std::vector<double> marks = marks_of(field);
-    const bool has_its_own = missing_value_of(field) && (marks.size() == 1 || marks[0] != marks[1]);
-    return has_its_own && (field.narrowed || !MarkTwins(field).empty());
+    return has_own_missing_value(field) && (field.narrowed || !MarkTwins(field).empty());
   };
   if (!moves_cells(taken) && !moves_cells(marked)) return {};
   return fail(Code::kInvalid,

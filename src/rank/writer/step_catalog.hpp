@@ -51,6 +51,8 @@ class StepCatalog {
   // Of a field, or of the run if `owner` is empty. Only for the run may a later value replace an earlier one.
   Result<> add_attributes(const std::string& owner, Attributes attributes);
   [[nodiscard]] StepAttributes given_marks() const;
+  [[nodiscard]] const StepAttributes& attributes() const { return attributes_; }
+  [[nodiscard]] size_t attribute_bytes() const { return attribute_bytes_; }
   StepAttributes take_attributes() { return std::move(attributes_); }
 
  private:

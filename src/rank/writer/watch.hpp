@@ -92,6 +92,7 @@ class Watch {
 
   // In watch_leaving.cpp.
   void judge_end(StepIndex last, const RunProgress& progress);
+  [[nodiscard]] std::optional<Error> objection_to_end(StepIndex last, const RunProgress& progress) const;
   void judge_leaving(const RunProgress& progress);
   void go_on_leaving(const Result<RunProgress>& answer, Instant now);
   void fail_leaving(Error error);

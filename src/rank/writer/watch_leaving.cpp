@@ -68,23 +68,31 @@ void Watch::go_on_leaving(const Result<RunProgress>& answer, Instant now) {
                                  name(published_), cause.empty() ? "" : ": ", cause));
 }
 
-void Watch::judge_end(StepIndex last, const RunProgress& progress) {
+std::optional<Error> Watch::objection_to_end(StepIndex last, const RunProgress& progress) const {
   const std::string run = to_string(declaration_.id);
   if (progress.state == State::kClosed)
-    return fail_leaving({Code::kClosed, fmt::format("{} was closed before it was finished", run)});
+    return Error{Code::kClosed, fmt::format("{} was closed before it was finished", run)};
   if (progress.last > last) {
-    return fail_leaving({Code::kConflict, fmt::format("another writer has said that {} ends with {}", run,
-                                                      name(progress.last.value_or(0)))});
+    return Error{Code::kConflict, fmt::format("another writer has said that {} ends with {}", run,
+                                              name(progress.last.value_or(0)))};
   }
   if (progress.last && next_due(declaration_, *progress.last + 1) <= last)
-    return fail_leaving(finished_error(*progress.last));
+    return finished_error(*progress.last);
   if (!progress.last && progress.end > last + 1) {
-    return fail_leaving({Code::kConflict, fmt::format("{} cannot end with {}, since another writer has "
-                                                      "given it {}",
-                                                      run, name(last), name(progress.end - 1))});
+    return Error{Code::kConflict, fmt::format("{} cannot end with {}, since another writer has "
+                                              "given it {}",
+                                              run, name(last), name(progress.end - 1))};
   }
   if (progress.state == State::kFinished && next_due(declaration_, progress.end) <= last)
-    return fail_leaving(finished_error(std::max<StepIndex>(progress.end, 1) - 1));
+    return finished_error(std::max<StepIndex>(progress.end, 1) - 1);
+  return std::nullopt;
+}
+
+void Watch::judge_end(StepIndex last, const RunProgress& progress) {
+  if (std::optional<Error> objection = objection_to_end(last, progress)) {
+    leave_.last.reset();
+    return fail_leaving(std::move(*objection));
+  }
   end_is_told_ = progress.state == State::kFinished || progress.last.has_value();
 }
 

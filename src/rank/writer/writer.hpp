@@ -38,6 +38,13 @@ struct CallProgress {
   uint64_t first_row = 0;
 };
 
+// It outlasts the call that asked it, since a caller may wait in slices.
+struct SeatQuestion {
+  std::optional<int64_t> number;
+  std::optional<Result<SeatPlace>> answer;
+  Instant stale = Instant::max();
+};
+
 class Writer {
  public:
   // Lives as long as its Writer.
@@ -53,10 +60,11 @@ class Writer {
     const Session::RunHandle handle;
     const Launch launch;
     const std::shared_ptr<Attendance> attendance;
-    Backlog backlog{declaration};  // These four are guarded by the Writer's mutex.
+    Backlog backlog{declaration};  // These are guarded by the Writer's mutex.
     Watch watch;
     std::map<uint32_t, SeatSteps> seats;
     KnownFields fields;
+    std::map<uint32_t, std::shared_ptr<SeatQuestion>> questions;  // By seat.
   };
   // One writer of a run of whole steps.
   struct Seated {
@@ -78,7 +86,7 @@ class Writer {
 
   // Whole steps: see <tidepool/steps.h>. An attempt at a step has a serial number.
   Result<Seated> take_seat(Run& run, uint32_t seat);
-  Result<uint64_t> begin_step(Seated seat, int64_t number, const StepLabel& label);
+  Result<uint64_t> begin_step(Seated seat, int64_t number, const StepLabel& label, Duration timeout);
   // After an error the caller must abandon the step, or after kTimeout may repeat the call.
   Result<> put(Seated seat, uint64_t serial, const UserCall& call, Duration timeout, CallProgress& progress);
   Result<> add_attributes(Seated seat, uint64_t serial, Attributes attributes);
@@ -131,7 +139,9 @@ class Writer {
   Result<bool> try_finishing(Run& run, StepIndex last, Instant deadline);
   void work_in_background();
   void prepare_copy(Lock lock);
-  Result<SeatPlace> find_step(Run& run, uint32_t seat, std::optional<int64_t> number);
+  // Has the seat learn where it stands. After kTimeout, the same call waits on for the same answer.
+  Result<SeatPlace> find_step(Run& run, uint32_t seat, std::optional<int64_t> number, Instant deadline,
+                              Lock& lock);
   // It holds `lock` before, and after unless it fails.
   Result<> take_piece(Seated seat, const AttemptRef& attempt, const StepPiece& piece, Instant deadline,
                       Lock& lock);

@@ -59,7 +59,7 @@ Result<bool> Writer::try_finishing(Run& run, StepIndex last, Instant deadline) {
   if (const Result<> earlier = run.take_failure(); !earlier) return fail(earlier.error());
   begin_leaving(run, last);
   if (await(lock, deadline, [&] { return run.watch.settled(); }) && !closed_)
-    return run.take_failure().map([&] { return !run.watch.must_tell_end(); });
+    return run.take_failure().map([&] { return run.watch.last_step() && !run.watch.must_tell_end(); });
   if (closed_) return closed();
   return fail(Code::kTimeout, "the pool has yet to confirm the end of {}, or to publish its steps",
               to_string(run.declaration.id));

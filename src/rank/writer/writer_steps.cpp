@@ -52,32 +52,61 @@ Result<> copy_piece(const StepPiece& piece, std::byte* target) {
 
 }  // namespace
 
-Result<SeatPlace> Writer::find_step(Run& run, uint32_t seat, std::optional<int64_t> number) {
-  return wait_for_answer<SeatPlace>(
-      [&](auto done) { connection_.find_step(run.handle, seat, number, options_.open_timeout, done); });
-}
-
-Result<Writer::Seated> Writer::take_seat(Run& run, uint32_t seat) {
-  return find_step(run, seat, std::nullopt).map([&](const SeatPlace& place) {
-    const Lock lock(mutex_);
-    SeatSteps& steps = run.seats.try_emplace(seat, run.declaration, run.backlog, seat).first->second;
-    steps.learn(place);
+Result<SeatPlace> Writer::find_step(Run& run, uint32_t seat, std::optional<int64_t> number, Instant deadline,
+                                    Lock& lock) {
+  std::shared_ptr<SeatQuestion> question = std::exchange(run.questions[seat], nullptr);
+  if (!question || question->number != number || now() > question->stale) {
+    question = std::make_shared<SeatQuestion>(SeatQuestion{number});
+    lock.unlock();
+    connection_.find_step(run.handle, seat, number, options_.open_timeout,
+                          [this, question](Result<SeatPlace> place) {
+                            if (!place && place.error().code == Code::kTimeout)
+                              place.error().code = Code::kUnavailable;
+                            const Lock answering(mutex_);
+                            *question = {question->number, std::move(place), now() + kAnswerBy};
+                            progress_.notify_all();
+                          });
+    lock.lock();
+  }
+  await(lock, deadline, [&] { return question->answer.has_value(); });
+  if (closed_) return closed();
+  if (!question->answer) {
+    run.questions[seat] = question;
+    return fail(Code::kTimeout, "the pool has yet to say which steps writer {} of {} has ended", seat,
+                to_string(run.declaration.id));
+  }
+  return question->answer->map([&](const SeatPlace& place) {
+    run.seats.try_emplace(seat, run.declaration, run.backlog, seat).first->second.learn(place);
     if (place.last) run.watch.note_number(place.next - 1, place.last);
-    return Seated{&run, &steps};
+    return place;
   });
 }
 
-Result<uint64_t> Writer::begin_step(Seated seat, int64_t number, const StepLabel& label) {
+Result<Writer::Seated> Writer::take_seat(Run& run, uint32_t seat) {
+  Lock lock(mutex_);
+  return find_step(run, seat, std::nullopt, Instant::max(), lock).map([&](const SeatPlace& /*place*/) {
+    return Seated{&run, &run.seats.at(seat)};
+  });
+}
+
+Result<uint64_t> Writer::begin_step(Seated seat, int64_t number, const StepLabel& label, Duration timeout) {
   if (const Result<> checked = check_label(number, label); !checked) return fail(checked.error());
+  const Instant deadline = now() + timeout;
   Lock lock(mutex_);
   std::optional<StepIndex> found;
   if (seat.steps->must_look_up(number)) {
-    lock.unlock();
-    const Result<SeatPlace> place = find_step(*seat.run, seat.steps->seat(), number);
+    const Result<SeatPlace> place = find_step(*seat.run, seat.steps->seat(), number, deadline, lock);
     if (!place) return fail(place.error());
     found = place->sought;
+  }
+  if (seat.steps->must_ask_for_room()) {
+    const StepIndex index = found.value_or(seat.steps->next());
+    lock.unlock();
+    const Result<bool> reserved = reserve(*seat.run, index, 0, deadline - now(), true);
+    if (!reserved) return fail(reserved.error());
     lock.lock();
-    seat.steps->learn(*place);
+    claims_.end_copy(std::this_thread::get_id());
+    seat.steps->note_room();
   }
   const Result<AttemptRef> begun = seat.steps->begin(number, found);
   if (!begun) return fail(begun.error());
@@ -125,6 +154,7 @@ Result<> Writer::take_piece(Seated seat, const AttemptRef& attempt, const StepPi
       return is_small ? Result<>() : copy_piece(piece, target);
     });
     progress_.notify_all();  // Its room is no longer counted as a copy in progress.
+    seat.steps->note_room();
     if (copied) copied = make_way(seat, attempt, piece);
     if (!copied) return copied;
     if (is_small) cutter.share(std::exchange(slab, nullptr));
@@ -207,21 +237,23 @@ void Writer::abandon_step(Seated seat, uint64_t serial, std::string_view why) {
 
 Result<> Writer::finish(Seated seat, int64_t last_step, Duration timeout) {
   const Instant deadline = now() + timeout;
-  for (Lock lock(mutex_);; lock.lock()) {
-    const Result<StepIndex> last = seat.steps->index_of_last(last_step);
-    // The reason why a step is missing says more than that it is.
-    if (!last) return seat.run->take_failure().and_then([&] { return Result<>(fail(last.error())); });
+  Lock lock(mutex_);
+  // Only their answers show whether the steps have the indexes that they were given.
+  if (seat.steps->index_of_last(last_step) || seat.steps->is_beyond(last_step)) {
     lock.unlock();
-    // Only their answers show whether the steps have the indexes that they were given.
     uint64_t mark = 0;
     if (Result<> flushed = flush(*seat.run, deadline - now(), mark); !flushed) return flushed;
     lock.lock();
-    const bool is_overtaken = seat.steps->is_overtaken();
-    lock.unlock();
-    if (!is_overtaken) return finish_with(*seat.run, *last, deadline - now());
-    if (const Result<Seated> found = take_seat(*seat.run, seat.steps->seat()); !found)
-      return fail(found.error());
+    if (seat.steps->is_overtaken() || seat.steps->is_beyond(last_step)) {
+      const Result<SeatPlace> place = find_step(*seat.run, seat.steps->seat(), std::nullopt, deadline, lock);
+      if (!place) return fail(place.error());
+    }
   }
+  const Result<StepIndex> last = seat.steps->index_of_last(last_step);
+  // The reason why a step is missing says more than that it is.
+  if (!last) return seat.run->take_failure().and_then([&] { return Result<>(fail(last.error())); });
+  lock.unlock();
+  return finish_with(*seat.run, *last, deadline - now());
 }
 
 // Parts leave room for what sending them takes besides: idle slabs, the record that is being built, the
@@ -244,7 +276,7 @@ void Writer::build_next_part(Lock lock) {
   // Only this thread writes the attempt's digests, and nobody reads them before its ending is built.
   Result<OutgoingBlock> part;
   try {
-    PartContents contents{std::move(job.raw.arrays)};
+    PartContents contents{std::move(job.raw.arrays), {}, std::move(job.repeated)};
     if (is_last) contents.attributes = job.catalog->take_attributes();
     const PartPlace place{seat.run->declaration.id, attempt.index, attempt.number, seat.steps->seat(),
                           job.raw.n};

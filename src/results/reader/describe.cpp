@@ -22,7 +22,16 @@ Json describe_histogram(const Stats& stats) {
   return {{"edges", edges}, {"counts", counts}};
 }
 
-Json describe_figures(const Stats& stats) {
+// How far the values that were counted may lie from those that were sent, or are read.
+struct Blur {
+  double error = 0;
+  bool is_relative = false;
+
+  [[nodiscard]] double at(double size) const { return is_relative ? size * error / (1 - error) : error; }
+};
+
+Json describe_figures(const Stats& stats, const Blur& blur) {
+  const double largest = std::max(std::abs(stats.min), std::abs(stats.max));
   const auto figure = [&](double value) { return stats.count > 0 ? json_number(value) : Json(); };
   Json quantiles;
   Json errors;
@@ -30,7 +39,8 @@ Json describe_figures(const Stats& stats) {
     const std::string key = fmt::format("{}", probability);
     const Estimate estimate = quantile(stats, probability);
     quantiles[key] = figure(estimate.value);
-    errors[key] = figure(estimate.error);
+    errors[key] =
+        figure(estimate.error + blur.at(std::min(std::abs(estimate.value) + estimate.error, largest)));
   }
   return {{"count", stats.count},
           {"min", figure(stats.min)},
@@ -42,19 +52,21 @@ Json describe_figures(const Stats& stats) {
           {"fill_count", stats.fill_count},
           {"quantiles", quantiles},
           {"quantile_errors", errors},
-          {"quantile_error", figure(quantile_error(stats))},
+          {"quantile_error", figure(quantile_error(stats) + blur.at(largest))},
           {"histogram", describe_histogram(stats)}};
 }
 
 Json describe_analysis(const FieldSpec& spec, const FieldResult& field) {
   Stats stats = statistics_of(field);
-  Json analysis = describe_figures(stats);
+  Blur blur{field.recount ? field.error : 0, spec.bound == BoundKind::kPointwise};
+  Json analysis = describe_figures(stats, blur);
   if (const size_t components = components_of(spec.dtype); components > 1) {
     std::vector<Stats>& parts = stats.parts;
     parts.resize(components + 1);  // It has none if all its blocks are empty.
     for (size_t part = 0; part < components; ++part)
-      analysis["components"].push_back(describe_figures(parts[part]));
-    analysis["magnitude"] = describe_figures(parts.back());
+      analysis["components"].push_back(describe_figures(parts[part], blur));
+    if (!blur.is_relative) blur.error *= std::sqrt(components);
+    analysis["magnitude"] = describe_figures(parts.back(), blur);
   }
   const Json more = whole_field_analyses(field);
   for (const auto& [name, value] : more.items()) analysis.emplace(name, Json(value));

@@ -14,7 +14,7 @@ Json describe_labels(const Step& step) {
 }
 
 Json describe_entry(const StepFields& fields, uint32_t id) {
-  const auto& [manifest, position, kind, level, error] = fields.entry(id);
+  const auto& [manifest, position, kind, level, error, mark] = fields.entry(id);
   Json json = describe(fields.spec(id));
   json["kind"] = name_of(kind);
   json["level"] = level;

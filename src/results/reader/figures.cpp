@@ -22,12 +22,13 @@ uint64_t stored_bytes(const FieldResult& field) {
 Stats statistics_of(const FieldResult& field) {
   Stats shown = field.recount.value_or(field.stats);
   if (!field.recount || field.error == 0) return shown;
-  const auto widen = [](Stats& stats, const Stats& raw) {
-    stats.min = std::min(stats.min, raw.min);
-    stats.max = std::max(stats.max, raw.max);
+  const auto take_extremes = [](Stats& stats, const Stats& raw) {
+    stats.min = raw.min;
+    stats.max = raw.max;
   };
-  widen(shown, field.stats);
-  for (size_t part = 0; part < shown.parts.size(); ++part) widen(shown.parts[part], field.stats.parts[part]);
+  take_extremes(shown, field.stats);
+  for (size_t part = 0; part < shown.parts.size(); ++part)
+    take_extremes(shown.parts[part], field.stats.parts[part]);
   return shown;
 }
 

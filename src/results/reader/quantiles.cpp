@@ -31,8 +31,8 @@ Bracket even_bin_of(const Stats& stats, uint64_t rank) {
   const std::vector<uint64_t>& counts = stats.histogram.counts;
   size_t bin = 0;
   for (; bin + 1 < counts.size() && rank >= counts[bin]; ++bin) rank -= counts[bin];
-  const double low = std::max(bin_edge(stats.histogram, bin), stats.min);
-  const double high = std::min(bin_edge(stats.histogram, bin + 1), stats.max);
+  const double low = std::min(std::max(bin_edge(stats.histogram, bin), stats.min), stats.max);
+  const double high = std::max(std::min(bin_edge(stats.histogram, bin + 1), stats.max), low);
   return {low, std::lerp(low, high, (static_cast<double>(rank) + 0.5) / static_cast<double>(counts[bin])),
           high};
 }

@@ -5,6 +5,7 @@
 #include "common/codec/levels.hpp"
 #include "common/format/axes.hpp"
 #include "common/format/layout.hpp"
+#include "common/format/missing_value.hpp"
 #include "common/format/text.hpp"
 #include "results/reader/published.hpp"
 
@@ -81,9 +82,11 @@ Result<std::string> Step::text(std::string_view name) const {
 Result<> Step::read(const FieldResult& field, const Selection& cells, std::span<std::byte> values,
                     unsigned threads) const {
   const StoredField stored{spec(field), field.blocks, [&](uint32_t file) { return key_of(field, file); }};
-  return read_cells(*store_, stored, cells, values, threads).map_error([&](const Error& error) {
-    return explain(field, error);
-  });
+  if (const Result<> read = read_cells(*store_, stored, cells, values, threads); !read)
+    return fail(explain(field, read.error()));
+  if (const std::optional<double> mark = fields_->entry(field.field).mark)
+    MarkTwins(with_missing_value(spec(field), {.reals = {*mark}})).replace_in(values);
+  return {};
 }
 
 Result<std::vector<double>> Step::coordinates(const FieldSpec& field, size_t axis) const {

@@ -1,5 +1,7 @@
 #include "results/reader/step_fields.hpp"
 
+#include <nlohmann/json.hpp>
+
 #include "common/base/fork_lock.hpp"
 #include "common/format/axes.hpp"
 #include "common/format/layout.hpp"
@@ -28,6 +30,33 @@ void link_what_fits(std::span<FieldSpec> fields, std::span<const StepFields::Ent
   }
 }
 
+// What all levels of a field have in common.
+auto nature_of(const StepFields::Entry& entry) {
+  const WholeStep& whole = *entry.manifest->whole;
+  const FieldSpec& form = whole.forms[whole.fields[entry.position].form];
+  return std::tuple(entry.kind, form.dtype, form.rank());
+}
+
+// The coordinates may be in another step, so a whole step's features are found as if its grid were even.
+void restate_features_in_cells(const FieldSpec& field, std::string& analysis_json) {
+  using Json = nlohmann::ordered_json;
+  Json analysis = Json::parse(analysis_json, nullptr, false);
+  if (!analysis.contains("features") || !analysis["features"].contains("regions")) return;
+  const auto restate = [&](Json& entry) {
+    if (!entry.is_object()) return;
+    size_t axis = 3 - field.dimensions;
+    for (const Json& place : entry.value("centroid", Json())) {
+      if (axis < 3 && place.is_number())
+        entry["mean_index"].push_back((place.get<double>() - field.origin[axis]) / field.spacing[axis]);
+      ++axis;
+    }
+    for (const char* key : {"volume", "mass", "centroid"}) entry.erase(key);
+  };
+  restate(analysis["features"]);
+  for (Json& region : analysis["features"]["regions"]) restate(region);
+  analysis_json = analysis.dump();
+}
+
 }  // namespace
 
 StepFields::StepFields(const std::shared_ptr<const RunInfo>& run, SharedManifest own, SharedManifest first)
@@ -47,15 +76,17 @@ StepFields::StepFields(const std::shared_ptr<const RunInfo>& run, SharedManifest
 }
 
 void StepFields::list_whole_step(const Declaration& run) {
-  std::map<std::string_view, std::vector<Entry>> by_name;
+  std::map<std::string_view, std::map<uint32_t, Entry>> by_name;
   for (const Manifest* manifest : {own_.get(), first_ && own_->step > 0 ? first_.get() : nullptr}) {
     for (uint32_t position = 0; manifest != nullptr && position < manifest->whole->fields.size();
          ++position) {
       const WholeField& field = manifest->whole->fields[position];
       if (manifest != own_.get() && !manifest->whole->forms[field.form].is_static) continue;
-      std::vector<Entry>& levels = by_name[field.name];
-      if (levels.empty() || levels.front().manifest == manifest)  // The step's own hides a static one.
-        levels.push_back({manifest, position, field.kind, field.level, field.error});
+      std::map<uint32_t, Entry>& levels = by_name[field.name];
+      const Entry entry{manifest, position, field.kind, field.level, field.error, field.mark};
+      // The step's own hides a static one on its level, and on all if the two cannot be levels of one field.
+      if (levels.empty() || nature_of(levels.begin()->second) == nature_of(entry))
+        levels.emplace(field.level, entry);
     }
   }
   const auto add = [this](const Entry& entry, std::vector<FieldSpec>& specs) {
@@ -64,9 +95,9 @@ void StepFields::list_whole_step(const Declaration& run) {
     entries_.push_back(entry);
   };
   Declaration declaration = run;
-  for (const auto& [name, levels] : by_name) add(levels.front(), declaration.fields);
+  for (const auto& [name, levels] : by_name) add(levels.begin()->second, declaration.fields);
   for (const auto& [name, levels] : by_name) {
-    for (const Entry& level : std::span(levels).subspan(1)) add(level, finer_);
+    for (auto level = std::next(levels.begin()); level != levels.end(); ++level) add(level->second, finer_);
   }
   link_what_fits(declaration.fields, entries_);
   declaration_ = std::make_shared<const Declaration>(std::move(declaration));
@@ -116,6 +147,8 @@ Result<> StepFields::fetch(Store& store, std::span<const uint32_t> neighbours) c
         manifest, entries_[id].position, bytes->span().subspan(section(id).offset - start, section(id).size));
     if (!result) return fail(Code::kCorrupt, "{}: {}", key, result.error().message);
     result->field = id;
+    if (spec(id).features_above && is_stretched(spec(id)))
+      restate_features_in_cells(spec(id), result->analysis_json);
     const std::lock_guard lock(fork_lock());
     loaded_->try_emplace(id, std::move(*result));
   }

@@ -17,6 +17,7 @@ class StepFields {
     ArrayKind kind = ArrayKind::kBoxes;
     uint32_t level = 0;
     double error = 0;
+    std::optional<double> mark;  // See WholeField.
   };
 
   // `first` is the manifest of the run's first step, and needed only if the run has static fields.

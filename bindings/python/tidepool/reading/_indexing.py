@@ -10,9 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 Along = range | NDArray[np.int64]
-# Listing a cell costs about as much as reading this many. So denser cells that the caller has not listed one
-# by one are read as the box around them.
-_CELLS_PER_POINT = 64
+_CELLS_PER_POINT = 64  # Listing a cell costs about as much as reading this many.
 
 
 class Mask(NamedTuple):
@@ -51,9 +49,6 @@ class Cells:
 
     def _listed_axes(self) -> list[int]:
         return [axis for axis, along in enumerate(self.axes) if not isinstance(along, range)]
-
-    def is_same(self, other: "Cells") -> bool:
-        return self.paired == other.paired and all(map(np.array_equal, self.axes, other.axes))
 
 
 # Both arrays have a first axis of steps.
@@ -128,6 +123,18 @@ def _checked_items(key: Any, shape: Sequence[int],
     return items, mask
 
 
+def means_the_same(key: Any, one: Sequence[int], other: Sequence[int]) -> bool:
+    """Whether it picks the same places from arrays of these two shapes."""
+    def places(shape: Sequence[int]) -> list[Any]:
+        return [range(shape[axis])[item] if isinstance(item, slice) else item
+                for axis, item in _checked_items(key, shape, 0)[0]]
+
+    try:
+        return len(one) == len(other) and all(np.all(a == b) for a, b in zip(places(one), places(other)))
+    except IndexError:
+        return False
+
+
 def _is_outer(arrays: Sequence[NDArray[Any]]) -> bool:
     """Whether they broadcast to every mix of their entries, in C order, as those of numpy.ix_ do."""
     varying = [dim - array.ndim for array in arrays for dim, length in enumerate(array.shape) if length != 1]
@@ -145,9 +152,6 @@ def split_index(key: Any, shape: Sequence[int], grid_axes: int) -> tuple[Cells, 
         raise IndexError(f"the index arrays do not fit together: {error}") from None
     lists = {axis: array for axis, array in arrays.items() if axis < grid_axes and math.prod(mixed) > 0}
     paired = not _is_outer(list(lists.values()))
-    is_dense = math.prod(shape[axis] for axis in lists) <= _CELLS_PER_POINT * math.prod(mixed)
-    if paired and is_dense and not mask and any(array.size < math.prod(mixed) for array in lists.values()):
-        lists, paired = {}, False
 
     axes: list[Along] = []
     rest: list[Any] = [slice(None)]
@@ -194,7 +198,7 @@ def _split_array(array: NDArray[np.int64], shape: tuple[int, ...], listed: bool,
 
 
 def is_dense_mask(key: Any, shape: Sequence[int], grid_axes: int) -> bool:
-    """Whether it is a mask of single components, which would cost more to list than all do to read."""
+    """Whether it is a mask of single components, which would cost more to list than its cells to read."""
     return (_is_mask(key) and key.ndim > max(grid_axes, 1) and key.shape == tuple(shape)
             and np.count_nonzero(key) * _CELLS_PER_POINT > key.size)
 

@@ -86,7 +86,7 @@ class _Cells(ctypes.Structure):
                 ("components", ctypes.POINTER(c_uint32)), ("component_count", c_size_t),
                 ("mask", c_void_p), ("mask_axis", c_int), ("mask_axes", c_int)]
 
-    def __init__(self, declared: Any, cells: Cells):
+    def __init__(self, declared: Any, cells: Cells, of_any_step: bool = False):
         """It points into `cells`. The caller has checked them against a shape, so they are `padded`."""
         axes = len(declared["shape"])
         super().__init__(DTYPES[np.dtype(declared["dtype"])], axes, paired=cells.paired, padded=True)
@@ -100,14 +100,14 @@ class _Cells(ctypes.Structure):
             self.mask, self.mask_axis, self.mask_axes = mask.bits.ctypes.data, mask.axis, len(mask.shape)
             self.count[mask.axis:mask.axis + len(mask.shape)] = mask.shape
         for some in cells.axes[axes:]:
-            if len(some) < declared["components"]:
+            if len(some) < declared["components"] or of_any_step:
                 self.components, self.component_count = (c_uint32 * len(some))(*some), len(some)
             if len(some) == 0:  # To the library, none means all.
                 self.count[0] = 0
 
 
 SAMPLE = np.dtype([("step", "i8"), ("time", "f8"), ("dimensions", "i4"), ("dtype", "i4"),
-                   ("components", "i4"), ("shape", "i8", MAX_AXES), ("count", "i8"),
+                   ("components", "i4"), ("kind", "i4"), ("shape", "i8", MAX_AXES), ("count", "i8"),
                    *((name, "f8") for name in ("min", "max", "mean", "variance"))], align=True)
 
 
@@ -243,7 +243,8 @@ class RunHandle:
                values: NDArray[Any]) -> NDArray[Any]:
         """Fills `values`, a C-order array of the steps and the cells, and returns the samples."""
         samples = np.empty(len(steps), SAMPLE)
-        _run_series(self.pointer, field, *_probing(level, steps), byref(_Cells(declared, cells)),
+        wanted = _Cells(declared, cells, of_any_step=not self.declared["fields"])
+        _run_series(self.pointer, field, *_probing(level, steps), byref(wanted),
                     values.ctypes.data, values.nbytes, samples.ctypes.data)
         return samples
 

@@ -150,7 +150,8 @@ class FieldArray:
         if threads < 0:
             raise ValueError(f"threads must not be negative, but is {threads}")
         if is_dense_mask(key, self.shape, len(self.axes)):
-            return self.read(threads=threads)[key]
+            has_any = key.any(axis=-1)
+            return self.read(has_any, threads=threads)[key[has_any]]
         cells, finish = split_index(key, self.shape, len(self.axes))
         if self.kind == "text":
             return self._step.read(self.name, Cells([range(self._info.shape[0])])).tobytes().decode()

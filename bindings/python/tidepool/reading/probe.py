@@ -7,12 +7,13 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from ._indexing import Cells, split_index
+from ._indexing import Cells, means_the_same, split_index
 from ._native import SAMPLE, Missing, RunHandle, StepHandle
 from .field import FieldInfo
 
 Source = tuple[RunHandle, int]  # A step's run and number.
 FIGURES = ("step", "time", "count", "min", "max", "mean", "variance")
+_ALIKE = {"boxes": [0, 1], "rows": [0, 1], "scalar": [2], "text": [3]}  # By tidepool_results_kind.
 
 
 class Probe(NamedTuple):
@@ -92,19 +93,16 @@ def probe(sources: Sequence[Source], field: str, key: Any, level: int | None) ->
     _check_any(samples, field, level)
     if not (has_it := samples["dimensions"] > 0).all():
         values, samples = values[has_it], samples[has_it]
+    if (others := np.flatnonzero(np.isin(samples["kind"], _ALIKE[kind or "boxes"], invert=True))).size:
+        raise IndexError(f"{field!r} is another kind of field in step {samples['step'][others[0]]} than in "
+                         "its last")
     if is_single:
         values = texts_of(values, samples["shape"]) if kind == "text" else values[:, 0]
     else:
-        for shape, at in zip(*np.unique(samples["shape"][:, :axes], axis=0, return_index=True)):
-            then = (*map(int, shape), *info.array_shape[axes:])
-            if then != info.array_shape and not _means_the_same(key, then, axes, cells):
+        shapes = np.column_stack([samples["shape"][:, :axes], samples["components"]])
+        for shape, at in zip(*np.unique(shapes, axis=0, return_index=True)):
+            then = tuple(map(int, shape if shape[-1] > 1 else shape[:-1]))
+            if then != info.array_shape and not means_the_same(key, then, info.array_shape):
                 raise IndexError(f"{field!r} has the shape {then} in step {samples['step'][at]}, so the "
                                  f"index means other cells than with its last shape, {info.array_shape}")
     return Probe(samples["step"].copy(), samples["time"].copy(), finish(values))
-
-
-def _means_the_same(key: Any, shape: Sequence[int], axes: int, cells: Cells) -> bool:
-    try:
-        return split_index(key, shape, axes)[0].is_same(cells)
-    except IndexError:
-        return False
