@@ -200,3 +200,10 @@ def test_a_text_that_becomes_bytes_is_left_out(simulation):
     simulation.write([0, 1], lambda step: step.put("u", np.uint8([97, 98]) if step.number else "ab"))
     with pytest.warns(tidepool.LeftOutWarning, match="step 1 .* changes the kind of 'u'"):
         assert not xarray.open_dataset(simulation.path, engine="tidepool").data_vars
+
+
+def test_a_whole_scale_factor_truncates_nothing(simulation):
+    simulation.write([0], lambda step: step.put("u", np.array([0.125]), attributes={"scale_factor": 100}))
+    for dataset in datasets(simulation):
+        assert dataset["u"].values.tolist() == [[12.5]]
+        assert isinstance(dataset["u"].encoding["scale_factor"], float), "newer xarrays take its type"

@@ -3,16 +3,17 @@
 xarray 2023.01 selects only by an index, yet cannot align or swap a dimension that has two. One index for both
 coordinates does not align with an ordinary one on `step`. So the times get an index for the length of one
 selection. xarray has no hook for that, so its look-up of indexes is wrapped. Other coordinates pass through.
+An xarray that selects without an index, as 2026.9 does, is left as it is.
 """
 
-from collections.abc import Mapping
+import functools
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import xarray
 from xarray.core import indexing
 
 _MARK = "tidepool_times"  # In the encoding, which follows a coordinate through xarray but not into files.
-_find_indexes = indexing.group_indexers_by_index
 
 
 class _Times(xarray.Variable):
@@ -30,13 +31,18 @@ def selectable_by(dataset: xarray.Dataset, name: str) -> xarray.Dataset:
     return dataset.assign_coords({name: marked})
 
 
-def _find_indexes_with_times(obj: Any, indexers: Mapping[Any, Any], *args: Any, **options: Any) -> Any:
+def _find_indexes_with_times(find_indexes: Callable[..., Any], obj: Any, indexers: Mapping[Any, Any],
+                             *args: Any, **options: Any) -> Any:
     for name in indexers:
         if name in obj.coords and name not in obj.xindexes:
             times = obj.coords[name]
             if times.ndim == 1 and _MARK in times.encoding:
                 obj = obj.set_xindex(name)
-    return _find_indexes(obj, indexers, *args, **options)
+    return find_indexes(obj, indexers, *args, **options)
 
 
-indexing.group_indexers_by_index = _find_indexes_with_times
+try:
+    xarray.Dataset(coords={"time": ("step", [0])}).sel(time=0)
+except KeyError:
+    indexing.group_indexers_by_index = functools.partial(_find_indexes_with_times,
+                                                         indexing.group_indexers_by_index)

@@ -297,6 +297,12 @@ Attributes cf_attributes(const Dataset& dataset, const Variable& variable) {
   set_coordinates(attributes, dataset.coordinates_in(attributes));
   variable.error.note_in(attributes);
   variable.valid.note_in(attributes, variable.error);
+  // xarray gives unpacked values the type of these, so a whole one would truncate them.
+  for (const char* name : {"scale_factor", "add_offset"}) {
+    const auto found = attributes.find(name);
+    if (found != attributes.end() && !found->second.integers.empty())
+      found->second = {.reals = {static_cast<double>(found->second.integers[0])}};
+  }
   const std::optional<double> missing = missing_value_of(field);
   if (missing && scalar_of(field.dtype) == Dtype::kFloat32)
     attributes["missing_value"] = {.reals = {*missing}};
