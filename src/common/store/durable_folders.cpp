@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <atomic>
+
 #include "common/store/held_folder.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/posix_access.hpp"
@@ -11,6 +14,14 @@ namespace tp {
 namespace {
 
 constexpr size_t kMaxOpenFolders = 256;
+// Shards share these, which is half of the descriptors that a helper keeps for its files.
+constexpr size_t kMaxOpenFoldersOfAll = 512;
+constexpr size_t kFewOpenFolders = 8;  // A step's, and its ancestors.
+
+std::atomic<size_t>& stores_with_open_folders() {
+  static std::atomic<size_t> count = 0;
+  return count;
+}
 
 SystemResult<Descriptor> open_or_make(const Descriptor& root, const Place& place) {
   const auto& [base, path] = place;
@@ -40,6 +51,10 @@ SystemResult<> sync_ancestors(const Descriptor& folder) {
 }
 
 }  // namespace
+
+DurableFolders::~DurableFolders() {
+  if (is_counted_) --stores_with_open_folders();
+}
 
 SystemResult<DurableFolders::Folder> DurableFolders::open(const Descriptor& root, const std::string& key) {
   if (Folder known = find(root, key)) return known;
@@ -81,7 +96,10 @@ SystemResult<DurableFolders::Folder> DurableFolders::remember(const std::string&
   if (!identity) return tl::unexpected(identity.error());
   const Known known{std::make_shared<const Descriptor>(std::move(folder)), *identity};
   const std::lock_guard lock(mutex_);
-  if (known_.size() >= kMaxOpenFolders) known_.clear();
+  if (!std::exchange(is_counted_, true)) ++stores_with_open_folders();
+  const size_t stores = stores_with_open_folders();
+  if (known_.size() >= std::clamp(kMaxOpenFoldersOfAll / stores, kFewOpenFolders, kMaxOpenFolders))
+    known_.clear();
   known_[key] = known;
   return known.folder;
 }

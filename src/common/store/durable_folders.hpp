@@ -15,6 +15,8 @@ class DurableFolders {
  public:
   using Folder = std::shared_ptr<const Descriptor>;
 
+  ~DurableFolders();
+
   // Makes the folder `key` in `root` if need be, with its ancestors, all durably. "" is the root itself.
   SystemResult<Folder> open(const Descriptor& root, const std::string& key);
   // For a folder that turned out to be gone.
@@ -31,6 +33,7 @@ class DurableFolders {
 
   std::mutex mutex_;
   std::map<std::string, Known> known_;
+  bool is_counted_ = false;  // Among the stores that share the process's descriptors.
 };
 
 // Opens a folder by its path. Makes it if need be, with its ancestors, all durably.
