@@ -57,6 +57,10 @@ const BoxTree::Item* BoxTree::find_overlap(const Item& item) const {
   return search(0, items_, item.box, [&](const Item& other) { return other.id != item.id; });
 }
 
+bool BoxTree::meets_more_than(const Box& box, size_t count) const {
+  return search(0, items_, box, [&](const Item& /*other*/) { return count-- == 0; }) != nullptr;
+}
+
 void BoxTree::for_each_meeting(const Box& box, const std::function<void(const Item&)>& visit) const {
   search(0, items_, box, [&](const Item& item) {
     visit(item);

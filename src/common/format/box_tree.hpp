@@ -21,6 +21,7 @@ class BoxTree {
   [[nodiscard]] const std::vector<Item>& items() const { return items_; }
   // Some item with another id that shares a cell with this one, or null.
   [[nodiscard]] const Item* find_overlap(const Item& item) const;
+  [[nodiscard]] bool meets_more_than(const Box& box, size_t count) const;
   void for_each_meeting(const Box& box, const std::function<void(const Item&)>& visit) const;
 
  private:

@@ -127,6 +127,29 @@ FieldFault find_hole(const Tiles& tiles, const std::vector<Item>& disjoint) {
   return TilingFault{std::move(message), std::move(blocks)};
 }
 
+// A box that is only a layer of shared nodes owns no cell, and so overlaps nothing. In a mesh, at most 27
+// boxes, faces, edges and corners have one node.
+FieldFault find_heap(const Tiles& tiles) {
+  constexpr size_t kMostAtANode = 64;
+  std::vector<Item> items;
+  for (uint32_t id = 0; id < tiles.blocks.size(); ++id) {
+    if (tiles.blocks[id].box.cells() > 0) items.push_back({tiles.blocks[id].box, id});
+  }
+  const BoxTree tree(std::move(items));
+  Point one;
+  one.fill(1);
+  for (const Item& item : tree.items()) {
+    const Box node = Box::of(item.box.first(), one);
+    if (!tree.meets_more_than(node, kMostAtANode)) continue;
+    std::vector<uint32_t> ids;
+    tree.for_each_meeting(node, [&](const Item& other) { ids.push_back(other.id); });
+    std::string message = fmt::format("{}: {} boxes overlap at {}, and at most {} may share a node",
+                                      tiles.subject, ids.size(), box_text(tiles.field, node), kMostAtANode);
+    return TilingFault{std::move(message), tiles.numbers_of(std::move(ids))};
+  }
+  return std::nullopt;
+}
+
 FieldFault check_tiles(const Tiles& tiles) {
   std::vector<Item> items;
   items.reserve(tiles.blocks.size());
@@ -137,6 +160,8 @@ FieldFault check_tiles(const Tiles& tiles) {
   const BoxTree tree(std::move(items));
   FieldFault fault = find_overlaps(tiles, tree);
   if (!fault && !tiles.field.holes) fault = find_hole(tiles, tree.items());
+  if (!fault && shares_faces(tiles.field) && tree.items().size() < tiles.blocks.size())
+    fault = find_heap(tiles);
   if (fault && fault->slots.empty()) {  // Every block is empty, so all are at fault.
     for (const StoredBlock& block : tiles.blocks) fault->slots.push_back(block.block);
   }

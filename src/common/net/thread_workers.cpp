@@ -67,7 +67,7 @@ class ThreadWorkers final : public Workers {
   std::array<Crew, 9> crews_{{{"tp-control", 16},
                               {"tp-bulk", 16},
                               {"tp-analysis", 4, 10},
-                              {"tp-plugin", 4, 10},
+                              {"tp-plugin", 256, 10},
                               {"tp-proof", 16},
                               {"tp-spare", 1, 19},
                               {"tp-publish", 48},

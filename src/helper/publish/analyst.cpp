@@ -16,7 +16,10 @@ constexpr size_t kMergesOfARun = 1;
 constexpr size_t kSmallMergeBytes = size_t{96} << 20;
 constexpr size_t kSmallMergeBytesOfARun = size_t{48} << 20;
 constexpr size_t kMostUnstoredAttachmentBytes = size_t{16} << 20;
-constexpr size_t kThreadsAtOnce = 3;  // Of a lane's four.
+constexpr size_t kThreadsAtOnce = 3;
+// Of all plug-ins together. A call that takes longer may hang, and stops counting.
+constexpr size_t kQuickPluginCallsAtOnce = 4;
+constexpr Duration kQuickPluginCall = 250ms;
 constexpr size_t kThreadsOfARun = 2;
 constexpr size_t kFieldsAtOnce = 8;
 constexpr size_t kFirstPluginShares = 3;  // Until one has shown that the plug-in does not hang.
@@ -44,9 +47,21 @@ Result<FieldAnalysis> finish_merge(Store& /*store*/, const std::shared_ptr<Analy
   return merger->finish();
 }
 
+struct ThreadPermits {
+  std::shared_ptr<void> own;
+  Semaphore::Permit start;
+  Scope timer;
+};
+
+Task<> give_up_later(Loop& loop, Semaphore::Permit& permit) {
+  co_await sleep(loop, kQuickPluginCall);
+  permit.reset();
+}
+
 }  // namespace
 
-Analyst::Analyst(Node& node, AnalysisOptions options) : node_(node), options_(std::move(options)) {
+Analyst::Analyst(Node& node, AnalysisOptions options)
+    : node_(node), options_(std::move(options)), plugin_starts_(node.loop, kQuickPluginCallsAtOnce) {
   node_.rpc.serve<MapShare>(Access::kPoolKey, [this](MapShare request, const Caller& caller) {
     scope_.spawn(answer(std::move(request), caller));
   });
@@ -80,6 +95,15 @@ Task<std::shared_ptr<void>> Analyst::take_permit(Semaphore Queues::*kind, const 
   co_return permits;
 }
 
+Task<std::shared_ptr<void>> Analyst::take_thread(const FieldSpec& pass, const RunId& run) {
+  const auto permits = std::make_shared<ThreadPermits>();
+  permits->own = co_await take_permit(&Queues::threads, pass, run);
+  if (pass.plugins.empty()) co_return permits;
+  permits->start = co_await plugin_starts_.take();
+  permits->timer.spawn(give_up_later(node_.loop, permits->start));
+  co_return permits;
+}
+
 Task<> Analyst::answer(MapShare request, Caller caller) {
   const bool is_plugin = !request.share.field.plugins.empty();
   const auto progress = mapping_[request.number] = std::make_shared<MapProgress>();
@@ -98,7 +122,7 @@ Task<> Analyst::answer(MapShare request, Caller caller) {
 
 Task<> Analyst::map_in_turn(RunId run, AnalysisShare share, std::shared_ptr<MapProgress> progress,
                             Inbox<Result<std::string>> done) {
-  const std::shared_ptr<void> thread = co_await take_permit(&Queues::threads, share.field, run);
+  const std::shared_ptr<void> thread = co_await take_thread(share.field, run);
   const Lane lane = lane_for(share.field);
   Result<std::string> partial =
       co_await node_.in_store(lane, map_share, std::move(share), options_, progress);
@@ -211,7 +235,7 @@ Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, co
     hand_out(kMostHelpers);
   }
   under_way.clear();
-  const std::shared_ptr<void> thread = co_await take_permit(&Queues::threads, pass, declaration.id);
+  const std::shared_ptr<void> thread = co_await take_thread(pass, declaration.id);
   co_return co_await node_.in_store(lane_for(pass), finish_merge, merger);
 }
 

@@ -30,6 +30,8 @@ class Analyst {
   // Both permits, for as long as the result is kept.
   Task<std::shared_ptr<void>> take_permit(Semaphore Queues::*kind, const FieldSpec& pass, const RunId& run,
                                           size_t weight = 1);
+  // A thread of the pass's lane, for as long as the result is kept.
+  Task<std::shared_ptr<void>> take_thread(const FieldSpec& pass, const RunId& run);
   Task<Result<>> store_attachments(const RunId& run, Manifest& manifest, FieldWork& work);
   Task<> analyse_fields(const Declaration& declaration, Manifest& manifest, FieldWork& work,
                         Inbox<Result<>> done);
@@ -43,6 +45,7 @@ class Analyst {
 
   Node& node_;
   AnalysisOptions options_;
+  Semaphore plugin_starts_;
   std::map<QueueName, std::weak_ptr<Queues>> queues_;
   std::shared_ptr<std::mutex> core_ = std::make_shared<std::mutex>();
   std::map<uint64_t, std::shared_ptr<MapProgress>> mapping_;  // For assemblers, by MapShare::number.

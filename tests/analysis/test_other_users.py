@@ -1,0 +1,49 @@
+"""One user's plug-ins and boxes do not hold up another's analyses."""
+
+import shutil
+import time
+
+import numpy as np
+import pytest
+
+import tidepool
+from support.build import BUILD
+from support.processes import wait_until
+from support.sized_runs import steps_of
+from support.writing import published
+
+
+@pytest.mark.parametrize("hung", [2, 6])
+def test_plugins_that_hang_do_not_delay_a_run_that_uses_none(make_pool, connect, tmp_path, hung):
+    shutil.copy(BUILD / "plugins/profile.so", tmp_path)
+    for number in range(hung):
+        shutil.copy(BUILD / "test_plugins/faulty.so", tmp_path / f"faulty{number}.so")
+    pool = make_pool(3, "--plugin-dir", tmp_path)
+    client = connect(pool.file)
+
+    def save(name, field, plugin, steps):
+        declared = tidepool.Field((4,), "float32", 1, lossless=True, plugins=[plugin])
+        sim = client.open(name, fields={field: declared})
+        for step in range(steps):
+            sim.put(step, field, 0, (0,), np.zeros(4, "float32"))
+        sim.flush(60)
+
+    for number in range(24):
+        save(f"hung{number}", "hang in map", f"faulty{number % hung}", 10)
+    for name in (f"sound{number}" for number in range(10)):
+        time.sleep(1)
+        save(name, "rho", "profile", 1)
+        wait_until(lambda: steps_of(pool, name), 4, "a step with a sound plug-in")
+
+
+@pytest.mark.parametrize("grows", [0, 1], ids=["nodes", "edges"])
+def test_a_heap_of_nodal_boxes_without_cells_is_refused_as_an_overlap(make_pool, connect, grows):
+    pool = make_pool()
+    sim = connect(pool.file).open("probes", writer=0, writers=1)
+    for number, boxes in enumerate([64, 65]):
+        with sim.step(number) as step:
+            for box in range(boxes):
+                step.put("u", np.ones((1, 1 + grows * box), "f4"), (3, 3), (99, 99), nodal=True, holes=True)
+    with pytest.raises(tidepool.Error, match="65 boxes overlap"):
+        sim.finish(1, 30)
+    published(pool, "probes", 0)
