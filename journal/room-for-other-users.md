@@ -30,7 +30,7 @@ The test then passed nine times of nine. The cost is that a run in the last tent
 Taking a helper's bytes plus the disk's free ones as its limit was the obvious fix. It failed the test, in which three helpers share a disk: the last tenth of a third was less than one small step, while the room for repairs lay unused.
 So on the disk each user is judged by their own bytes alone, and leaves a quarter of those and their share for repairs. Three users then get 70%, 21% and 6% in a large pool.
 
-If the store is on that disk too, a user's staged bytes stay near zero, and the helpers' reserve of 256 MiB or an eighth is met before the store's tenth, unless that is larger. That is open (`test_room_is_kept_on_a_small_disk_that_the_store_shares`).
+If the store is on that disk too, a user's staged bytes stay near zero, and the helpers' reserve of 256 MiB or an eighth is met before the store's tenth, unless that is larger. A user who has little now gets past that reserve by [the lane for next steps](next-step-gets-in.md) (`test_room_is_kept_on_a_small_disk_that_the_store_shares`).
 
 ### A bucket
 

@@ -8,6 +8,8 @@ store. The staging space fills, and all runs are BUSY until the slow writer catc
 **Cause.** By reading: `helper/hold/room_rule.cpp` takes every step between to be as large as this one, and has no bound of two steps for
 whole steps.
 
-**Not fixed.** No fix has been tried.
+**Fix.** What lies ahead is measured: up to nine steps are listed, and the rest are taken to be like their median.
 
-**Test.** `test_ballast_is_at_most_three_times_what_a_writer_has_stored_ahead` in `tests/open_bugs/test_room.py` is expected to fail.
+**Test.** `test_ballast_is_at_most_three_times_what_a_writer_has_stored_ahead` in `tests/faults/test_next_step.py`.
+
+**Cost.** Up to seven more listings, side by side, for a pack that is far ahead.

@@ -7,6 +7,8 @@ MiB of results.
 
 **Cause.** By reading: only a process that has asked for ballast watches for the time to drop it (`helper/hold/store_room.cpp`).
 
-**Not fixed.** No fix has been tried.
+**Fix.** The oldest helper watches too, from whenever the pool's helpers change until it has dropped the ballast once.
 
-**Test.** `test_ballast_goes_although_the_helpers_have_restarted` in `tests/open_bugs/test_room.py` is expected to fail.
+**Test.** `test_ballast_goes_although_the_helpers_have_restarted` in `tests/faults/test_next_step.py`.
+
+**Cost.** An idle pool that starts or is resized drops the ballast of another pool on its store, which then writes it again.

@@ -9,6 +9,6 @@ repair](too-little-room-to-repair-stripes.md), one drain of eight no longer show
 **Cause.** By reading: drains and repairs may fill the staging space up to the same mark as a late step may (`helper/hold/depot.cpp`,
 `helper/stage/intake.cpp`). Nothing is kept for that step alone.
 
-**Not fixed.** No fix has been tried.
+**Fix.** A lane past the staging limit, which repairs and drains cannot use. See [the rule for a next step](../next-step-gets-in.md).
 
-**Test.** `test_a_straggler_gets_into_a_full_store_while_the_pool_shrinks` in `tests/open_bugs/test_room.py` is expected to fail.
+**Test.** `test_a_straggler_gets_into_a_full_store_while_the_pool_shrinks` in `tests/faults/test_next_step.py`, and `simulate --full-store`.

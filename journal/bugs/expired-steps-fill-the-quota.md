@@ -8,6 +8,6 @@ steps.
 **Cause.** An expired step leaves 20 bytes for each block for ever (`helper/upkeep/thinning.cpp`), and `common/usage/measure.cpp` counts
 them.
 
-**Not fixed.** No fix has been tried.
+**Fix.** What deletions leave behind is measured apart, and no quota counts it. `usage` still gives the length of all files. The digests stay, since they answer a block that is sent again.
 
-**Test.** `test_a_run_that_keeps_one_step_stays_within_a_quota_of_three` in `tests/open_bugs/test_room.py` is expected to fail.
+**Test.** `test_a_run_that_keeps_one_step_stays_within_a_quota_of_three` in `tests/usage/test_quota_edges.py`.

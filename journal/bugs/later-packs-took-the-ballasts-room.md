@@ -9,4 +9,11 @@ probably since awaited steps kept every writer from a stale one. With both, 31 r
 
 With a jittered pause too, 142 passed. But `RepairKeepsSlowDisksBusyAndUsesThemAll` then left 14 of 240 blocks exposed past its limit, for a reason that was not found. So the pause is as before.
 
-The race is narrower, not gone: each helper may still have a few such packs on their way.
+That left the race narrower, but each retry in a full store could still meet it.
+
+**Fix.** A helper that has lacked room first writes a trial file of the pack's size, and then lists the ballast. If the file fitted only because the ballast was dropped, the listing shows that, and the pack waits.
+So in a full store no later pack is on its way. What remains is the packs that are under way at the moment when it first fills.
+
+**Test.** `Ballast.ItsOwnRoomIsNotTakenForRoomBesideIt`.
+
+**Cost.** While a helper has steps that lack room, each later pack's bytes are written once more on every shard.

@@ -8,6 +8,6 @@ after each further drain. That probably explains the 107 blocks that [a check](.
 **Cause.** By reading: a new accountant expects nothing, and `Account::note_stored` (`common/usage/account.cpp`) uses what helpers hold only
 as an upper limit.
 
-**Not fixed.** No fix has been tried.
+**Fix.** Reports say what each helper has yet to pack, and what it last heard. So [an accountant](../several-accountants.md) needs no earlier report.
 
-**Test.** `test_a_quota_stays_used_up_when_the_oldest_helper_drains` in `tests/open_bugs/test_room.py` is expected to fail.
+**Test.** `test_a_quota_stays_used_up_when_the_oldest_helpers_drain` in `tests/usage/test_quota_edges.py`, with one helper and with all the accountants, and `Account.ANewOneCountsWhatWaitsToBePacked`.

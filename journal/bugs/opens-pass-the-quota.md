@@ -7,6 +7,10 @@ the user was still over the quota.
 
 **Cause.** By reading: only staging looks at quotas, and `helper/core/declare.cpp` does not. A deleted run's declaration stays, and counts.
 
-**Not fixed.** No fix has been tried.
+**Fix.** A new run's declaration is charged to the quota. Once that is reached, the open waits, unless the declaration has at most 16 KiB and the user's runs without a step take under 1 MiB. Refusing every open would end jobs that now wait for a deletion. What `rm --all` leaves of a run no longer counts.
 
-**Test.** `test_opening_runs_does_not_pass_a_quota` in `tests/open_bugs/test_room.py` is expected to fail.
+**Still open.** So a user who opens, closes and deletes runs in a loop leaves a declaration each time that no quota counts. Shortening it at `rm` was considered and dropped: in a bucket, a late write of that file could land on a new run of the same name.
+
+**Test.** `test_opening_runs_does_not_pass_a_quota` in `tests/usage/test_quota_edges.py`.
+
+**Cost.** The open of a larger declaration may wait for an accountant's first answer, for at most a second.

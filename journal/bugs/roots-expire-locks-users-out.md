@@ -8,6 +8,6 @@ root. Each `open` of a run that expires then fails with Permission denied, and `
 **Cause.** Root acts as the store's owner only if the marker is not root's (`common/store/posix_access.cpp`), as in [the drains that
 hang](roots-init-hangs-drains.md).
 
-**Not fixed.** No fix has been tried.
+**Fix.** That of the drains: the marker now belongs to the folder's account. A store that root made before needs one `chown -R`.
 
-**Test.** `test_a_user_opens_runs_after_root_has_set_up_the_pool_and_her_expiry` in `tests/open_bugs/test_accounts.py` is expected to fail.
+**Test.** `test_a_user_opens_runs_after_root_has_set_up_the_pool_and_her_expiry` in `tests/usage/test_roots_init.py`.

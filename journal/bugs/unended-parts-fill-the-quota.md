@@ -8,7 +8,6 @@ has been published that could be deleted.
 **Cause.** By reading: only steps below the newest that has a vote pass the quota (`helper/stage/overtaken_steps.cpp`). Only an ending gets
 a vote, while all parts count.
 
-**Not fixed.** No fix has been tried.
+**Fix.** The accountant now says which steps pass, from the same bytes that it counts: all before a run's newest step that has any, held or stored. The ledger is no longer asked. See [the rule for a next step](../next-step-gets-in.md).
 
-**Test.** `test_a_slow_writer_gets_in_when_a_fast_ones_unended_step_has_filled_the_quota` in `tests/open_bugs/test_room.py` is expected to
-fail.
+**Test.** `test_a_slow_writer_gets_in_when_a_fast_ones_unended_step_has_filled_the_quota` and `test_unfinished_steps_of_several_runs_do_not_fill_a_quota_for_good` in `tests/usage/test_quota_edges.py`.

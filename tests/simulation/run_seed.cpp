@@ -7,6 +7,7 @@
 #include "faults/faults.hpp"
 #include "faults/setting_changes.hpp"
 #include "forgotten.hpp"
+#include "full_store.hpp"
 #include "hung_domain.hpp"
 #include "lost_stripe.hpp"
 #include "restores.hpp"
@@ -174,7 +175,8 @@ void measure_usual_stalls(Scene& measured, uint64_t seed, ComparedPlot plot) {
 std::optional<Regime> regime_of(Plot plot) {
   if (plot == Plot::kPlain || plot == Plot::kCrowded || plot == Plot::kStriped || plot == Plot::kWhole)
     return std::nullopt;
-  return plot == Plot::kLostStripe || plot == Plot::kRivals || plot == Plot::kForgotten
+  return plot == Plot::kLostStripe || plot == Plot::kFullStore || plot == Plot::kRivals ||
+                 plot == Plot::kForgotten
              ? Regime::kChaos
              : Regime::kOneFaultyHelper;
 }
@@ -183,6 +185,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kIdle) return play_idle(scene);
   if (plot == Plot::kHerd) return play_herd(scene);
   if (plot == Plot::kRestored) return play_restored(scene);
+  if (plot == Plot::kFullStore) return play_full_store(scene);
   if (plot == Plot::kHungDomain) return play_hung_domain(scene);
   if (plot == Plot::kLostStripe) return play_lost_stripe(scene, aim);
   if (plot == Plot::kEtcdOutage) return play_etcd_outage(scene);

@@ -74,6 +74,18 @@ TEST_F(Ballast, ControlFilesFindRoomThoughOthersTakeWhatEachLeaves) {
   EXPECT_EQ(ballast(), kControlBytes);
 }
 
+TEST_F(Ballast, ItsOwnRoomIsNotTakenForRoomBesideIt) {
+  constexpr uint64_t kBytes = 1 << 20;
+  grow(kBytes);
+  fill();
+  quota += 1500;
+  EXPECT_TRUE(must(fits_beside_step_ballast(*store, 1001, kBytes, 1)));
+  EXPECT_TRUE(fails_with(fits_beside_step_ballast(*store, 2000, kBytes, 2), Code::kNoSpace));
+  must(drop_step_ballast(*store));
+  EXPECT_FALSE(must(fits_beside_step_ballast(*store, 2000, kBytes, 3)));
+  EXPECT_EQ(ballast(), kControlBytes);
+}
+
 TEST_F(Ballast, ALargeControlFileTakesThatOfStepsToo) {
   grow(2 << 20);
   fill();

@@ -9,24 +9,44 @@ constexpr Instant kThen = Instant() + 1h;
 
 TEST(Account, CountsBytesOnceOnTheirWayToTheStore) {
   Account account;
-  account.note_stored(100, kThen);
+  account.note_stored({100}, kThen);
   account.answer(1, {30, 60}, kThen);
   EXPECT_EQ(account.used_bytes(), 130U);
-  account.note_stored(110, kThen);
+  account.note_stored({110}, kThen);
   EXPECT_EQ(account.used_bytes(), 130U);
-  account.note_stored(150, kThen);  // With 20 that are yet to be reported.
+  account.note_stored({150}, kThen);  // With 20 that are yet to be reported.
   account.answer(2, {20, 0}, kThen);
   EXPECT_EQ(account.used_bytes(), 150U);
 }
 
 TEST(Account, ForgetsWhatIsNeitherStoredNorHeld) {
   Account account;
-  account.note_stored(100, kThen);
+  account.note_stored({100}, kThen);
   account.answer(1, {30, 30}, kThen);
-  account.note_stored(40, kThen);
+  account.note_stored({40}, kThen);
   EXPECT_EQ(account.used_bytes(), 70U);
-  account.note_stored(40, kThen + 1min);
+  account.note_stored({40}, kThen + 1min);
   EXPECT_EQ(account.used_bytes(), 40U);
+}
+
+TEST(Account, ANewOneCountsWhatWaitsToBePacked) {
+  Account account;
+  account.note_stored({100}, kThen);
+  for (const uint64_t helper : {1, 2, 2}) account.answer(helper, {0, 60, {{RunUid{7}, {30, 4}}}}, kThen);
+  EXPECT_EQ(account.used_bytes(), 160U);
+  account.note_stored({130}, kThen);
+  account.answer(1, {0, 60, {{RunUid{7}, {30, 4}}}}, kThen);
+  EXPECT_EQ(account.used_bytes(), 160U);
+}
+
+TEST(Account, OneWithoutTheStoreGoesByWhatHelpersHaveHeard) {
+  Account account;
+  account.catch_up({.quota_bytes = 500, .stored_bytes = 100, .used_bytes = 400, .age_ms = 9000}, kThen);
+  account.catch_up({.quota_bytes = 900, .age_ms = 60'000}, kThen);
+  const Allowance told = account.answer(1, {100, 200}, kThen);
+  EXPECT_EQ(told.quota_bytes, 500U);
+  EXPECT_EQ(told.used_bytes, 500U);
+  EXPECT_EQ(told.age_ms, 9000);
 }
 
 TEST(Account, WhatAUserMustLeaveDoesNotDependOnHowFarTheyHaveGot) {
@@ -36,7 +56,7 @@ TEST(Account, WhatAUserMustLeaveDoesNotDependOnHowFarTheyHaveGot) {
   Account small;
   for (const uint64_t stored : {0, 500, 800}) {
     small.space = {.total_bytes = 10'000, .free_bytes = 1000 - stored};
-    small.note_stored(stored, kThen);
+    small.note_stored({stored}, kThen);
     EXPECT_EQ(small.answer(1, {3000, 3000}, kThen).leaves_free_bytes, 200U);
   }
 }
@@ -52,7 +72,7 @@ TEST(Allowances, ManyHelpersTogetherStopAtTheQuotaWithoutAMeasurement) {
   size_t reports = 0;
   const auto report = [&](size_t helper) {
     const UserReport figures = helpers[helper].reports({}, kThen).at("ann");
-    helpers[helper].note_answer("ann", figures, account.answer(helper, figures, kThen));
+    helpers[helper].note_answer("ann", figures, account.answer(helper, figures, kThen), kThen);
     ++reports;
   };
   for (size_t offer = 0; offer < 2 * kQuota / kPiece; ++offer) {
@@ -76,7 +96,7 @@ TEST(Allowances, HelpersTogetherStopAtTheQuotaWhileTheAccountantIsSilent) {
   uint64_t taken = 0;
   for (size_t i = 1; i < account.helpers; ++i) {
     Allowances helper;
-    helper.note_answer("ann", {}, account.answer(i, {}, kThen));
+    helper.note_answer("ann", {}, account.answer(i, {}, kThen), kThen);
     for (uint64_t offered = 0; offered < 2 * kQuota && helper.check_quota("ann"); offered += kPiece) {
       helper.note_taken("ann", kPiece);
       taken += kPiece;
@@ -88,7 +108,7 @@ TEST(Allowances, HelpersTogetherStopAtTheQuotaWhileTheAccountantIsSilent) {
 
 TEST(Allowances, AHelperGoesBeyondItsPartOnlyWhileTheStoreTellsNothing) {
   Allowances helper;
-  helper.note_answer("ann", {}, {.quota_bytes = 3000, .part_bytes = 600});
+  helper.note_answer("ann", {}, {.quota_bytes = 3000, .part_bytes = 600}, kThen);
   helper.note_taken("ann", 700);
   EXPECT_FALSE(helper.check_quota("ann"));
   helper.note_uncounted("ann");

@@ -75,7 +75,6 @@ def test_room_is_kept_on_a_small_staging_disk(disk, make_pool):
         save_a_step(modest)
 
 
-@known("helpers stop at their reserve before a small store on their disk has reached its last tenth")
 def test_room_is_kept_on_a_small_disk_that_the_store_shares(disk, make_pool):
     pool = make_pool(0)
     pool.dir.mkdir()

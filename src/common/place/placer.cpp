@@ -96,6 +96,17 @@ std::string Placer::trouble(const RunId& run) const {
   return {};
 }
 
+std::map<RunId, StepIndex> Placer::refused_steps() const {
+  std::map<RunId, StepIndex> steps;
+  for (const auto& [serial, job] : jobs_) {
+    if (job.refusals <= routes_.failures() + 1 || !job.lacks_a_copy() || loop_.now() < job.began + kLeastLate)
+      continue;
+    StepIndex& latest = steps[job.piece.run.id];
+    latest = std::max(latest, job.piece.step);
+  }
+  return steps;
+}
+
 // What was learnt of the old view's helpers is no reason to wait with the new one's.
 void Placer::note_view() {
   for (auto next = copies_.begin(); next != copies_.end();) {

@@ -91,6 +91,8 @@ class Placer {
   [[nodiscard]] uint64_t unsent_bytes(const StepName& step, const RecordKey& key) const;
   // Why the run's oldest piece is not placed, if a helper has refused or failed it.
   [[nodiscard]] std::string trouble(const RunId& run) const;
+  // The latest step of each run for which helpers keep saying that they have no room.
+  [[nodiscard]] std::map<RunId, StepIndex> refused_steps() const;
 
  private:
   struct Job {
@@ -109,6 +111,7 @@ class Placer {
     size_t in_flight = 0;
     bool counted = false;
     bool has_no_place = false;  // In its stripe.
+    uint32_t refusals = 0;      // By helpers that answer, other than "not now".
     uint32_t hedges = 0;
     uint32_t silences = 0;  // Hedges since any helper last spoke of it.
     uint32_t failures = 0;

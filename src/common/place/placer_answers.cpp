@@ -27,6 +27,7 @@ void Placer::on_answer(uint64_t number, Result<PieceAnswer> answer) {
   if (answer) job.silences = 0;
   if (answer) routes_.note_answer(copy->second.flight.age(heard_), heard_);
   if (answer) hooks_.on_view(answer->view, copy->second.to);
+  if (!answer && rpc_.is_open(copy->second.control)) ++job.refusals;
   if (answer && answer->not_now_ms > 0) {
     put_off(copy, answer->not_now_ms * 1ms, "the helpers are busy with other blocks");
   } else if (answer) {

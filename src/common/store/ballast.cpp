@@ -8,7 +8,6 @@
 namespace tp {
 namespace {
 
-constexpr const char* kBallastFolder = ".ballast";
 constexpr std::string_view kControlPiece = "control-";
 // Several, since others on the file system may take the room of each as soon as it goes.
 constexpr int kControlPieces = 8;
@@ -30,7 +29,7 @@ Result<> put_piece(Store& shard, std::string_view name, uint64_t bytes, uint64_t
   const Buffer noise = Buffer::copy_of(std::as_bytes(std::span(words)));
   Buffers contents;
   for (uint64_t done = 0; done < bytes; done += stretch)
-    contents.push_back(noise.slice(random() % stretch, stretch));
+    contents.push_back(noise.slice(random() % stretch, std::min(stretch, bytes - done)));
   return shard.put(piece_key(name), contents);
 }
 
@@ -38,20 +37,31 @@ bool lacks_piece(const std::vector<StoreEntry>& pieces, const std::string& name)
   return std::ranges::find(pieces, name, &StoreEntry::name) == pieces.end();
 }
 
+using Pieces = std::vector<std::pair<std::string, uint64_t>>;
+
 // Each name has one size, and a larger ballast has all the pieces of a smaller one.
+Result<Pieces> missing_pieces(Store& shard, uint64_t bytes) {
+  return shard.list(kBallastFolder).map([bytes](const std::vector<StoreEntry>& pieces) {
+    Pieces missing;
+    for (uint64_t index = 0, size = kLeastPieceBytes, sum = 0; sum < bytes; ++index) {
+      if (std::string name = fmt::format("steps-{}", index); lacks_piece(pieces, name))
+        missing.emplace_back(std::move(name), size);
+      sum += size;
+      if (index % 2 == 1) size = std::min(2 * size, kMostPieceBytes);
+    }
+    return missing;
+  });
+}
+
 Result<bool> grow_in_shard(Store& shard, uint64_t bytes, uint64_t seed) {
-  const Result<std::vector<StoreEntry>> pieces = shard.list(kBallastFolder);
-  if (!pieces) return fail(pieces.error());
-  std::vector<std::pair<std::string, uint64_t>> missing;
-  for (uint64_t index = 0, size = kLeastPieceBytes, sum = 0; sum < bytes; ++index) {
-    if (std::string name = fmt::format("steps-{}", index); lacks_piece(*pieces, name))
-      missing.emplace_back(std::move(name), size);
-    sum += size;
-    if (index % 2 == 1) size = std::min(2 * size, kMostPieceBytes);
-  }
-  if (missing.empty()) return true;
-  const auto& [name, size] = missing[seed % missing.size()];
+  const Result<Pieces> missing = missing_pieces(shard, bytes);
+  if (!missing || missing->empty()) return missing.map([](const Pieces& /*none*/) { return true; });
+  const auto& [name, size] = (*missing)[seed % missing->size()];
   return put_piece(shard, name, size, seed).map([] { return false; });
+}
+
+uint64_t share_of_a_shard(uint64_t bytes, size_t shards) {
+  return std::min(bytes, bytes / shards + kShardSkewBytes);
 }
 
 // The smallest pieces first. False if there was none.
@@ -124,7 +134,7 @@ Result<> restore_control_ballast(Store& store) {
 
 Result<bool> grow_step_ballast(Store& store, uint64_t bytes, uint64_t seed) {
   const std::vector<Store*> shards = store.parts();
-  const uint64_t share = std::min(bytes, bytes / shards.size() + kShardSkewBytes);
+  const uint64_t share = share_of_a_shard(bytes, shards.size());
   bool is_whole = true;
   for (Store* shard : shards) {
     const Result<bool> had_enough = grow_in_shard(*shard, share, seed);
@@ -132,6 +142,21 @@ Result<bool> grow_step_ballast(Store& store, uint64_t bytes, uint64_t seed) {
     is_whole = is_whole && *had_enough;
   }
   return is_whole;
+}
+
+// The room is shown first. If it was that of dropped ballast, the listing that follows tells.
+Result<bool> fits_beside_step_ballast(Store& store, uint64_t bytes, uint64_t ballast, uint64_t seed) {
+  const std::vector<Store*> shards = store.parts();
+  const std::string name = fmt::format("trial-{:016x}", seed);
+  const uint64_t size = (bytes / sizeof(uint64_t) + 1) * sizeof(uint64_t);
+  for (Store* shard : shards) {
+    const Result<Pieces> missing = put_piece(*shard, name, size, seed).and_then([&] {
+      return missing_pieces(*shard, share_of_a_shard(ballast, shards.size()));
+    });
+    if (const Result<> removed = shard->remove(piece_key(name)); !removed) return fail(removed.error());
+    if (!missing || !missing->empty()) return missing.map([](const Pieces& /*some*/) { return false; });
+  }
+  return true;
 }
 
 Result<> drop_step_ballast(Store& store) {

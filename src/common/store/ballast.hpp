@@ -6,6 +6,9 @@
 
 namespace tp {
 
+// Calls give kDenied if it is another account's.
+constexpr const char* kBallastFolder = ".ballast";
+
 // The same store, in which a control file that finds no space takes it from the ballast. That is every file
 // but packs, stripes and kRoomProbe. `shard` must have no parts.
 std::unique_ptr<Store> spending_ballast(std::unique_ptr<Store> shard);
@@ -19,6 +22,8 @@ Result<> restore_control_ballast(Store& store);
 // True if the ballast for steps has at least so many bytes. Otherwise it adds one piece. Callers that do so
 // together share the work, if each has a `seed` of its own, and never add more than one of them would.
 Result<bool> grow_step_ballast(Store& store, uint64_t bytes, uint64_t seed);
+// Whether so many more bytes fit at a moment when that ballast is whole. kNoSpace if they do not fit at all.
+Result<bool> fits_beside_step_ballast(Store& store, uint64_t bytes, uint64_t ballast, uint64_t seed);
 Result<> drop_step_ballast(Store& store);
 
 }  // namespace tp

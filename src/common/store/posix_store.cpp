@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "common/store/ballast.hpp"
 #include "common/store/durable_folders.hpp"
 #include "common/store/held_folder.hpp"
 #include "common/store/keys.hpp"
@@ -144,7 +145,9 @@ class PosixStore final : public Store {
                                               std::error_code error) const {
     const std::string why = error == std::errc::bad_message ? "it reads back damaged" : error.message();
     const bool is_full = error.value() == ENOSPC || error.value() == EDQUOT;
-    return fail(is_full ? Code::kNoSpace : Code::kUnavailable, "cannot {} {}: {}", action, path_of(key), why);
+    const bool is_denied = error == std::errc::permission_denied && top_folder(key) == kBallastFolder;
+    const Code code = is_denied ? Code::kDenied : Code::kUnavailable;
+    return fail(is_full ? Code::kNoSpace : code, "cannot {} {}: {}", action, path_of(key), why);
   }
 
   // kNotFound if `call` finds its key absent.

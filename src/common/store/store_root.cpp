@@ -5,6 +5,7 @@
 #include "common/format/layout.hpp"
 #include "common/store/durable_folders.hpp"
 #include "common/store/identity.hpp"
+#include "common/store/posix_access.hpp"
 #include "common/store/shard_markers.hpp"
 
 namespace tp {
@@ -67,8 +68,10 @@ Result<Descriptor> StoreRoot::open_to_write() {
   if (is_new()) static_cast<void>(open());  // Finds the marker, if there is one.
   if (!is_new()) return open();
   const Buffer id(draw_store_id());
-  const auto made = make_durable_folder(path_).and_then(
-      [&](const Descriptor& root) { return write_file(root, kStoreMarker, {id}, IfPresent::kKeep); });
+  const auto made = make_durable_folder(path_).and_then([&](const Descriptor& root) {
+    const AsStoreOwner as_owner(root, "");
+    return write_file(root, kStoreMarker, {id}, IfPresent::kKeep);
+  });
   if (!made) return fail(Code::kUnavailable, "cannot make {}: {}", path_.string(), made.error().message());
   marked_ = true;
   return open();

@@ -6,39 +6,106 @@ namespace tp {
 namespace {
 
 constexpr Duration kReportLasts = 3 * kReportPeriod;
+constexpr uint64_t kMostOfEmptyRunsPastAQuota = uint64_t{1} << 20;
+
+uint64_t bytes_waiting(const WaitingByRun& runs) {
+  uint64_t bytes = 0;
+  for (const auto& [run, waiting] : runs) bytes += waiting.bytes;
+  return bytes;
+}
 
 }  // namespace
 
-// What was taken includes blocks that were sent twice, so it counts only as far as it is stored or held. It
-// is raised to the measurement before this one, since this one may have bytes that are yet to be reported.
-void Account::note_stored(uint64_t bytes, Instant now) {
+void Account::add(const Reporter& reporter) {
+  sums_.held_bytes += reporter.held_bytes;
+  sums_.promised_bytes += reporter.promised_bytes;
+  if (reporter.is_since_measuring) sums_.unmeasured_bytes += bytes_waiting(reporter.to_pack);
+  for (const auto& [run, waiting] : reporter.to_pack) sums_.waiting[run].add(waiting);
+}
+
+void Account::subtract(const Reporter& reporter) {
+  sums_.held_bytes -= reporter.held_bytes;
+  sums_.promised_bytes -= reporter.promised_bytes;
+  if (reporter.is_since_measuring) sums_.unmeasured_bytes -= bytes_waiting(reporter.to_pack);
+  for (const auto& [run, waiting] : reporter.to_pack) sums_.waiting[run].bytes -= waiting.bytes;
+}
+
+void Account::add_up(Instant now) {
+  adds_up_at_ = now + kReportLasts;
   std::erase_if(reporters_, [now](const auto& item) { return now - item.second.heard > kReportLasts; });
-  uint64_t held = promised_bytes_ = 0;
-  for (const auto& [helper, reporter] : reporters_) {
-    held += reporter.held_bytes;
-    promised_bytes_ += reporter.promised_bytes;
-  }
-  const uint64_t before = std::exchange(stored_, bytes).value_or(bytes);
-  const uint64_t kept = std::min(before, bytes);
-  expected_ = std::min(std::max(expected_, before) - (before - kept), bytes + held);
+  sums_ = {.waiting = stored_ ? stored_->waiting : WaitingByRun()};
+  for (const auto& [helper, reporter] : reporters_) add(reporter);
+}
+
+// There are two counts. What was taken includes blocks that were sent twice, so it counts only as far as it
+// is stored or held. It is raised to the measurement before this one, since this one may have bytes that are
+// yet to be reported. What was seen, in the store and with packers, lags, but needs no earlier report.
+void Account::note_stored(StoredBytes stored, Instant now) {
+  const uint64_t before = stored_ ? stored_->all : stored.all;
+  const uint64_t deleted = before - std::min(before, stored.all);
+  seen_before_ = seen_bytes() - deleted;
+  expected_ = std::max(expected_, before) - deleted;
+  stored_ = std::move(stored);
+  for (auto& [helper, reporter] : reporters_) reporter.is_since_measuring = false;
+  add_up(now);
+  const uint64_t most = stored_->all + sums_.held_bytes;
+  seen_before_ = std::min(seen_before_, most);
+  if (now >= hears_all_) expected_ = std::min(expected_, most);
+}
+
+void Account::catch_up(const HeardOfQuota& heard, Instant now) {
+  const Instant then = now - heard.age_ms * 1ms;
+  if (looked && then <= *looked + kFreshFor) return;
+  if (!looked && heard.is_recent) hears_all_ = now + kFreshFor;
+  looked = then;
+  quota_bytes = heard.quota_bytes;
+  StoredBytes stored = stored_.value_or(StoredBytes());
+  stored.all = heard.stored_bytes;
+  note_stored(std::move(stored), now);
+  expected_ = std::max(expected_, heard.used_bytes);
 }
 
 // What all helpers may take unasked never adds up to more than is left of the quota. Each reports at two
 // thirds of its part, so that it has the next in time.
 Allowance Account::answer(uint64_t helper, const UserReport& report, Instant now) {
+  if (now >= adds_up_at_) add_up(now);
   Reporter& reporter = reporters_[helper];
+  subtract(reporter);
+  add(reporter = {now, report.held_bytes, 0, report.to_pack});
   expected_ += report.taken_bytes;
-  promised_bytes_ -= reporter.promised_bytes;
-  const uint64_t used = used_bytes();
+  Allowance allowance{.used_bytes = used_bytes(),
+                      .quota_bytes = quota_bytes,
+                      .leaves_free_bytes = leaves_free(),
+                      .last_part_bytes = is_tight(space) ? last_part_of(space->total_bytes) : 0,
+                      .age_ms = to_ms(now - looked.value_or(now))};
   const uint64_t parts = std::max<size_t>(helpers, 1);
-  const uint64_t part =
-      quota_bytes ? (*quota_bytes - std::min(*quota_bytes, used + promised_bytes_)) / parts : UINT64_MAX;
-  const uint64_t report_after = std::min(part, space ? space->free_bytes / parts : UINT64_MAX) / 3 * 2;
-  reporter = {now, report.held_bytes, quota_bytes ? part : 0};
-  promised_bytes_ += reporter.promised_bytes;
-  return {
-      used, quota_bytes, leaves_free(), report_after, is_tight(space) ? last_part_of(space->total_bytes) : 0,
-      part};
+  if (quota_bytes) {
+    const uint64_t left = *quota_bytes - std::min(*quota_bytes, used_bytes() + sums_.promised_bytes);
+    sums_.promised_bytes += reporter.promised_bytes = allowance.part_bytes = left / parts;
+    allowance.stored_bytes = stored_bytes();
+    allowance.waiting_bytes = bytes_waiting(sums_.waiting);
+    allowance.empty_runs_bytes = stored_ ? stored_->of_empty_runs : 0;
+    if (used_bytes() >= *quota_bytes) allowance.lets_in_before = lets_in_before();
+  }
+  allowance.report_after_bytes =
+      std::min(allowance.part_bytes, space ? space->free_bytes / parts : UINT64_MAX) / 3 * 2;
+  return allowance;
+}
+
+// The steps that later ones wait behind. And if the unfinished steps of several runs fill the quota between
+// them, no deletion helps, so the run that has got furthest goes on for as long as it would fit alone.
+std::map<RunUid, StepIndex> Account::lets_in_before() const {
+  std::map<RunUid, StepIndex> steps;
+  std::pair<uint64_t, RunUid> furthest;
+  for (const auto& [run, waiting] : sums_.waiting) {
+    steps[run] = waiting.newest;
+    furthest = std::max(furthest, {waiting.bytes, run});
+  }
+  const uint64_t all = bytes_waiting(sums_.waiting);
+  const uint64_t deletable = used_bytes() - std::min(used_bytes(), all);
+  if (furthest.first < std::min(all, *quota_bytes) && deletable <= last_part_of(*quota_bytes))
+    ++steps[furthest.second];
+  return steps;
 }
 
 // For when the user has taken all that they may. Their own writes and deletions do not change that, so no
@@ -46,7 +113,7 @@ Allowance Account::answer(uint64_t helper, const UserReport& report, Instant now
 uint64_t Account::leaves_free() const {
   if (!space) return 0;
   if (!is_tight(space)) return last_part_of(space->total_bytes);
-  return room_to_leave(space->total_bytes, (stored_.value_or(0) / shards + space->free_bytes) / 5 * 4);
+  return room_to_leave(space->total_bytes, (stored_bytes() / shards + space->free_bytes) / 5 * 4);
 }
 
 bool Allowances::note_active(const std::string& user, Instant now) {
@@ -60,23 +127,42 @@ bool Allowances::note_taken(const std::string& user, uint64_t bytes) {
   return known.allowance && known.taken_bytes > known.allowance->report_after_bytes;
 }
 
-std::map<std::string, UserReport> Allowances::reports(const std::map<std::string, uint64_t>& held,
-                                                      Instant now) const {
-  std::map<std::string, UserReport> reports;
-  for (const auto& [user, bytes] : held) {
-    if (!user.empty()) reports[user].held_bytes = bytes;
-  }
+UserReportsByName Allowances::reports(UserReportsByName held, Instant now) const {
+  UserReportsByName reports = std::move(held);
+  reports.erase("");
   for (const auto& [user, known] : users_) {
     if (known.active_until >= now || reports.contains(user)) reports[user].taken_bytes = known.taken_bytes;
+  }
+  for (auto& [user, report] : reports) {
+    if (const Known* known = with_quota(user)) {
+      const Allowance& last = *known->allowance;
+      report.heard = {*last.quota_bytes, last.stored_bytes, last.used_bytes,
+                      last.age_ms + to_ms(now - known->answered), has_news_of(user, now)};
+    } else {
+      report.to_pack.clear();
+    }
   }
   return reports;
 }
 
-void Allowances::note_answer(const std::string& user, const UserReport& reported,
-                             const Allowance& allowance) {
+void Allowances::note_answer(const std::string& user, const UserReport& reported, const Allowance& allowance,
+                             Instant now) {
   Known& known = users_[user];
   known.taken_bytes -= reported.taken_bytes;
   known.allowance = allowance;
+  known.answered = now;
+}
+
+bool Allowances::has_news_of(const std::string& user, Instant now) const {
+  const auto known = users_.find(user);
+  return known != users_.end() && known->second.allowance && now - known->second.answered <= kReportLasts;
+}
+
+const Allowances::Known* Allowances::with_quota(const std::string& user) const {
+  const auto known = users_.find(user);
+  const bool has_one =
+      known != users_.end() && known->second.allowance && known->second.allowance->quota_bytes;
+  return has_one ? &known->second : nullptr;
 }
 
 void Allowances::note_uncounted(const std::string& user) {
@@ -84,11 +170,10 @@ void Allowances::note_uncounted(const std::string& user) {
 }
 
 Result<> Allowances::check_quota(const std::string& user) const {
-  const auto known = users_.find(user);
-  if (known == users_.end() || !known->second.allowance) return {};
-  const Allowance& allowance = *known->second.allowance;
-  if (!allowance.quota_bytes) return {};
-  const uint64_t taken = known->second.taken_bytes;
+  const Known* known = with_quota(user);
+  if (known == nullptr) return {};
+  const Allowance& allowance = *known->allowance;
+  const uint64_t taken = known->taken_bytes;
   if (allowance.used_bytes + taken < *allowance.quota_bytes) {
     if (taken <= allowance.part_bytes) return {};
     return fail(Code::kNoSpace, "the pool is counting what is left of the quota of user '{}'", user);
@@ -96,6 +181,31 @@ Result<> Allowances::check_quota(const std::string& user) const {
   return fail(Code::kNoSpace,
               "user '{}' is over the quota of {} in the store: delete results, or ask for more", user,
               size_text(*allowance.quota_bytes));
+}
+
+Result<> Allowances::check_block(const std::string& user, RunUid run, StepIndex step) const {
+  const Known* known = with_quota(user);
+  if (known == nullptr) return {};
+  const std::map<RunUid, StepIndex>& before = known->allowance->lets_in_before;
+  return before.contains(run) && step < before.at(run) ? Result<>() : check_quota(user);
+}
+
+Result<> Allowances::check_declaration(const std::string& user, uint64_t bytes) const {
+  const Known* known = with_quota(user);
+  if (known == nullptr) return {};
+  const bool is_slight =
+      bytes <= kSmallDeclarationBytes && known->allowance->empty_runs_bytes < kMostOfEmptyRunsPastAQuota;
+  return is_slight ? Result<>() : check_quota(user);
+}
+
+// Saved steps wait behind them, so they wait only if they are many, and what is published fills the quota.
+Result<> Allowances::check_manifests(const std::string& user, uint64_t bytes) const {
+  const Known* known = with_quota(user);
+  if (known == nullptr) return {};
+  const Allowance& last = *known->allowance;
+  const bool passes = bytes <= last_part_of(*last.quota_bytes) ||
+                      last.used_bytes + known->taken_bytes < *last.quota_bytes + last.waiting_bytes;
+  return passes ? Result<>() : check_quota(user);
 }
 
 std::optional<uint64_t> Allowances::leaves_free(const std::string& user) const {
@@ -107,7 +217,7 @@ std::optional<uint64_t> Allowances::leaves_free(const std::string& user) const {
 
 uint64_t Allowances::last_part(const std::string& user) const {
   const auto known = users_.find(user);
-  return known == users_.end() ? 0 : known->second.allowance.value_or(Allowance()).last_part_bytes;
+  return known == users_.end() || !known->second.allowance ? 0 : known->second.allowance->last_part_bytes;
 }
 
 }  // namespace tp

@@ -103,10 +103,16 @@ Result<> measure_run(Store& store, RunUsage& run, const std::vector<StoreEntry>&
     if (!inside) return fail(inside.error());
     run.bytes += bytes_listed(folders[key] = std::move(*inside));
   }
+  run.remains_bytes = run.is_deleted ? run.bytes : bytes_listed(folders[layout::digest_folder(run.id)]);
+  run.is_empty =
+      folders[layout::steps_folder(run.id)].empty() && folders[layout::manifest_folder(run.id)].empty();
   const std::vector<StepIndex> doubtful = carry_over(run, known, folders[layout::steps_folder(run.id)],
                                                      folders[layout::manifest_folder(run.id)], how.now);
   return list_steps_of(store, run, doubtful, how).map([&] {
-    for (const auto& [index, step] : run.steps) run.bytes += step.bytes;
+    for (const auto& [index, step] : run.steps) {
+      run.bytes += step.bytes;
+      if (step.manifest_bytes == 0 && step.bytes > 0) run.waiting.add({step.bytes, index});
+    }
   });
 }
 

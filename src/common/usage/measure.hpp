@@ -9,6 +9,7 @@
 #include "common/env/loop.hpp"
 #include "common/format/declaration.hpp"
 #include "common/store/store.hpp"
+#include "common/usage/user_bytes.hpp"
 
 namespace tp {
 
@@ -38,6 +39,10 @@ struct RunUsage {
   RunId id;
   std::string owner;  // Empty for the pool's key.
   uint64_t bytes = 0;
+  uint64_t remains_bytes =
+      0;  // Of those, what deletions have left. No command deletes it, so no quota counts it.
+  WaitingBytes waiting;
+  bool is_empty = false;  // It has never had a step.
   bool is_deleted = false;
   bool is_partial = false;  // It lacks steps for which no listing was left.
   bool is_quiet = false;    // Its bytes have been the same for kSettlingTime.

@@ -45,6 +45,7 @@ Result<StoreUsage> measure_store(Store& store, const StoreUsage& before, Instant
     for (const auto& [run_name, run] : usage.simulations[name] = std::move(*runs)) {
       UserUsage& user = usage.users[shown_user(run->owner)];
       user.stored_bytes += run->bytes;
+      user.remains_bytes += run->remains_bytes;
       user.runs += run->is_deleted ? 0 : 1;
     }
   }
@@ -58,6 +59,7 @@ std::string usage_json(const StoreUsage& usage) {
     users[name] = {{"stored_bytes", user.stored_bytes},
                    {"runs", user.runs},
                    {"quota_bytes", user.quota_bytes ? Json(*user.quota_bytes) : Json()}};
+    if (user.quota_bytes && user.remains_bytes > 0) users[name]["uncounted_bytes"] = user.remains_bytes;
   }
   return Json{{"users", users}, {"errors", usage.errors}}.dump(2, ' ', false, Json::error_handler_t::replace);
 }

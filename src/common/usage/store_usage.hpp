@@ -14,6 +14,11 @@ struct UserUsage {
   uint64_t stored_bytes = 0;
   uint64_t runs = 0;  // That are not deleted.
   std::optional<uint64_t> quota_bytes;
+  uint64_t remains_bytes = 0;  // Of `stored_bytes`, as in RunUsage.
+
+  [[nodiscard]] bool has_reached_quota() const {
+    return quota_bytes && stored_bytes - remains_bytes >= *quota_bytes;
+  }
 };
 
 struct StoreUsage {

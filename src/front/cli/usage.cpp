@@ -14,7 +14,7 @@ Result<> show(const StoreUsage& usage, bool as_json) {
     std::vector<std::array<std::string, 4>> rows{{"USER", "RUNS", "STORED", "QUOTA"}};
     for (const auto& [name, user] : usage.users) {
       std::string quota = user.quota_bytes ? size_text(*user.quota_bytes) : "none";
-      if (user.stored_bytes >= user.quota_bytes.value_or(UINT64_MAX)) quota += " (reached)";
+      if (user.has_reached_quota()) quota += " (reached)";
       rows.push_back({name, std::to_string(user.runs), size_text(user.stored_bytes), quota});
     }
     print_table(rows);

@@ -25,51 +25,65 @@ UserLimits read_user_limits(Store& store, const std::string& user) {
   return {read_user_setting<Quota>(store, user), store.space(), store.parts().size()};
 }
 
-// No writer opens those, so otherwise only the next survey would find them.
-std::set<std::string> with_their_windows(Store& store, const std::set<std::string>& simulations) {
-  std::set<std::string> all = simulations;
-  for (const std::string& name : list_names(store, "").value_or(std::vector<std::string>())) {
-    if (is_name_of_windows(name) && simulations.contains(name.substr(0, name.rfind('.')))) all.insert(name);
-  }
-  return all;
-}
-
 }  // namespace
 
 Accountant::Accountant(Node& node) : node_(node), survey_now_(node.loop) {
   node_.serve(this, &Accountant::on_report);
+  node_.directory.observe([this] {
+    if (!node_.is_oldest()) return;
+    const Directory& pool = node_.directory;
+    const auto follow_owner = [this](const RunRef& run) {
+      if (run && !run->owner.empty() && !run->ledger.parked()) begin_following(run->owner);
+    };
+    for (const RunId& id : pool.changed_runs()) follow_owner(pool.run(id));
+    if (pool.helpers_changed())
+      std::ranges::for_each(pool.runs(), follow_owner, &std::pair<const RunId, RunRef>::second);
+  });
   scope_.spawn(keep_surveying());
+}
+
+Accountant::Followed& Accountant::begin_following(const std::string& user) {
+  const auto [followed, is_new] = users_.try_emplace(user, Followed{.since = node_.loop.now()});
+  followed->second.asked = node_.loop.now();
+  if (is_new) scope_.spawn(follow(user));
+  return followed->second;
+}
+
+// A run that is open takes blocks while the store is down, so its owner's quota must be known by then.
+bool Accountant::follows_unasked(const std::string& user) const {
+  return node_.is_oldest() && std::ranges::any_of(node_.directory.runs(), [&](const auto& item) {
+           return item.second->owner == user && !item.second->ledger.parked();
+         });
 }
 
 void Accountant::on_report(const ReportUsers& report, const Caller& caller) {
   for (const auto& [user, figures] : report.users) {
-    const bool is_new = !users_.contains(user);
-    users_[user].asked = node_.loop.now();
-    if (is_new) scope_.spawn(follow(user));
+    Account& account = begin_following(user).account;
+    if (figures.heard) account.catch_up(*figures.heard, node_.loop.now());
   }
   scope_.spawn(answer(report, caller));
 }
 
 Task<> Accountant::answer(ReportUsers report, Caller caller) {
-  const auto is_known = [this](const auto& item) {
-    return users_.contains(item.first) && users_.at(item.first).is_known;
+  const auto awaits_first_look = [this](const auto& item) {
+    const auto followed = users_.find(item.first);
+    return followed != users_.end() && !followed->second.has_looked &&
+           node_.loop.now() < followed->second.since + ReportUsers::kAnsweredBy;
   };
-  const Instant deadline = node_.loop.now() + ReportUsers::kAnsweredBy;
-  while (!std::ranges::all_of(report.users, is_known) && node_.loop.now() < deadline)
-    co_await sleep(node_.loop, kAccountPoll);
+  while (std::ranges::any_of(report.users, awaits_first_look)) co_await sleep(node_.loop, kAccountPoll);
   ReportUsers::Reply allowances;
-  for (const auto& item : report.users) {
-    if (!is_known(item)) continue;
-    Account& account = users_.at(item.first).account;
+  for (const auto& [user, figures] : report.users) {
+    if (!users_.contains(user) || !users_.at(user).account.looked) continue;
+    Account& account = users_.at(user).account;
     account.helpers = node_.directory.ring().size();
-    allowances[item.first] =
-        account.answer(static_cast<uint64_t>(report.from), item.second, node_.loop.now());
+    allowances[user] = account.answer(static_cast<uint64_t>(report.from), figures, node_.loop.now());
   }
   caller.reply(allowances);
 }
 
 Task<> Accountant::follow(std::string user) {
-  for (Followed& followed = users_.at(user); node_.loop.now() - followed.asked < kFollowedFor;) {
+  for (Followed& followed = users_.at(user);
+       node_.loop.now() - followed.asked < kFollowedFor || follows_unasked(user);) {
     const Instant began = node_.loop.now();
     co_await look_at(user, followed);
     co_await sleep(node_.loop, std::clamp(kRestAfterALook * (node_.loop.now() - began), kReportPeriod,
@@ -85,44 +99,84 @@ Task<> Accountant::look_at(std::string user, Followed& followed) {
   Account& account = followed.account;
   if (limits.quota) {
     account.quota_bytes = *limits.quota ? std::optional((*limits.quota)->store_bytes) : std::nullopt;
-  } else if (!followed.is_known) {
+  } else if (!followed.has_looked) {
     spdlog::error("{}", limits.quota.error().message);
   }
   const bool measures = account.quota_bytes || is_tight(limits.space);
-  if (measures) {
-    if (std::exchange(wanted_until_, node_.loop.now() + kSurveyedFor) < node_.loop.now()) survey_now_.ring();
-    const Instant deadline = node_.loop.now() + ReportUsers::kAnsweredBy / 2;
-    while (!has_surveyed_ && node_.loop.now() < deadline) co_await sleep(node_.loop, kAccountPoll);
-    const std::set<std::string> known = simulations_of(user);
-    const std::set<std::string> names = co_await node_.in_store(Lane::kPublish, with_their_windows, known);
-    for (const std::string& name : names) co_await measure(name, false);
+  bool is_whole = true;
+  if (measures) is_whole = co_await measure_user(user);
+  const Instant now = node_.loop.now();
+  StoredBytes stored = stored_by(user);
+  if (!followed.has_looked && measures)
+    spdlog::info("keeping the account of '{}', who has {} in the store", user, size_text(stored.all));
+  // Figures that lack something give way to another accountant's, and then count as old.
+  if (is_whole || !account.looked || *account.looked < now - 2 * kFreshFor) {
+    if (measures || !followed.has_looked) account.note_stored(std::move(stored), now);
+    account.looked = is_whole ? now : now - 2 * kFreshFor;
   }
-  uint64_t own = 0;
-  uint64_t all = 0;
-  for (const auto& [name, runs] : simulations_) {
-    for (const auto& [run_name, run] : runs) {
-      all += run->bytes;
-      own += run->owner == user ? run->bytes : 0;
-    }
-  }
-  if (measures || !followed.is_known) account.note_stored(own, node_.loop.now());
+  followed.has_looked = true;
   account.shards = limits.shards;
   account.space = limits.space;
-  if (is_tight(limits.space)) account.space->total_bytes = all / limits.shards + limits.space->free_bytes;
-  if (!std::exchange(followed.is_known, true) && measures)
-    spdlog::info("keeping the account of '{}', who has {} in the store", user, size_text(own));
+  if (!is_tight(limits.space)) co_return;
+  uint64_t all = 0;
+  for (const auto& [name, runs] : simulations_) {
+    for (const auto& [run_name, run] : runs) all += run->bytes;
+  }
+  account.space->total_bytes = all / limits.shards + limits.space->free_bytes;
 }
 
-std::set<std::string> Accountant::simulations_of(const std::string& user) const {
-  std::set<std::string> names;
-  for (const auto& [name, runs] : simulations_) {
-    if (std::ranges::any_of(runs, [&](const auto& run) { return run.second->owner == user; }))
-      names.insert(name);
+// False if some of the user's runs may be missing.
+Task<bool> Accountant::measure_user(std::string user) {
+  if (std::exchange(wanted_until_, node_.loop.now() + kSurveyedFor) < node_.loop.now()) survey_now_.ring();
+  const Instant deadline = node_.loop.now() + ReportUsers::kAnsweredBy / 2;
+  while (!has_surveyed_ && node_.loop.now() < deadline) co_await sleep(node_.loop, kAccountPoll);
+  const std::string root;
+  const Result<std::vector<std::string>> all = co_await node_.in_store(Lane::kPublish, list_names, root);
+  if (all) keep_only(*all);
+  bool is_whole = all && has_surveyed_;
+  const std::set<std::string> names = simulations_of(user, all.value_or(std::vector<std::string>()));
+  for (const std::string& name : names) {
+    const bool is_measured = co_await measure(name, false);
+    is_whole = is_whole && is_measured;
   }
+  co_return is_whole;
+}
+
+// A name that is new since the last survey may be that of windows, or be in use in another pool.
+std::set<std::string> Accountant::simulations_of(const std::string& user,
+                                                 const std::vector<std::string>& names) const {
+  std::set<std::string> own;
   for (const auto& [id, run] : node_.directory.runs()) {
-    if (run->owner == user) names.insert(id.name);
+    if (run->owner == user) own.insert(id.name);
   }
-  return names;
+  const auto is_own = [&](const auto& run) { return run.second->owner == user; };
+  for (const std::string& name : names) {
+    const auto known = simulations_.find(name);
+    const bool is_new = known == simulations_.end() || known->second.empty();
+    if (is_new ? has_surveyed_ : std::ranges::any_of(known->second, is_own)) own.insert(name);
+  }
+  return own;
+}
+
+StoredBytes Accountant::stored_by(const std::string& user) const {
+  StoredBytes stored;
+  for (const auto& [name, runs] : simulations_) {
+    for (const auto& [run_name, run] : runs) {
+      if (run->owner != user) continue;
+      const uint64_t counted = run->bytes - run->remains_bytes;
+      stored.all += counted;
+      if (run->is_empty) stored.of_empty_runs += counted;
+      const RunRef open = node_.directory.run(run->id);
+      if (open && !open->closed() && run->waiting.bytes > 0) stored.waiting[run->id.uid] = run->waiting;
+    }
+  }
+  return stored;
+}
+
+void Accountant::keep_only(std::vector<std::string> names) {
+  std::ranges::sort(names);
+  std::erase_if(simulations_,
+                [&](const auto& item) { return !std::ranges::binary_search(names, item.first); });
 }
 
 // The oldest helper also surveys unasked, for the tallies that keep `usage` and `ls` quick.
@@ -130,10 +184,7 @@ Task<> Accountant::keep_surveying() {
   for (Duration rest = kSettlingTime;;) {
     co_await survey_now_.within(rest);
     const Instant began = node_.loop.now();
-    const Directory& pool = node_.directory;
-    if (!pool.runs().empty() && !pool.by_age().empty() &&
-        pool.by_age().front()->identity.incarnation == node_.self.incarnation)
-      wanted_until_ = began + kSurveyedFor;
+    if (!node_.directory.runs().empty() && node_.is_oldest()) wanted_until_ = began + kSurveyedFor;
     if (wanted_until_ < began) continue;
     const bool is_done = co_await survey();
     has_surveyed_ |= is_done;
@@ -143,18 +194,16 @@ Task<> Accountant::keep_surveying() {
 
 Task<bool> Accountant::survey() {
   const std::string root;
-  Result<std::vector<std::string>> names = co_await node_.in_store(Lane::kPublish, list_names, root);
+  const Result<std::vector<std::string>> names = co_await node_.in_store(Lane::kPublish, list_names, root);
   if (!names) co_return false;
-  std::ranges::sort(*names);
-  std::erase_if(simulations_,
-                [&](const auto& item) { return !std::ranges::binary_search(*names, item.first); });
+  keep_only(*names);
   for (const std::string& name : *names) co_await measure(name, true);
   node_.count("store_surveys");
   co_return true;
 }
 
-// One that cannot be read keeps its last figures.
-Task<> Accountant::measure(std::string name, bool is_thorough) {
+// One that cannot be read keeps its last figures, and gives false.
+Task<bool> Accountant::measure(std::string name, bool is_thorough) {
   while (!measuring_.insert(name).second) co_await sleep(node_.loop, kAccountPoll);
   Measuring how{.most_step_listings = kListingsInATurn, .writes_tallies = is_thorough};
   if (!is_thorough) {
@@ -163,14 +212,17 @@ Task<> Accountant::measure(std::string name, bool is_thorough) {
       if (id.name == name) how.runs_in_use->insert(id.run);
     }
   }
+  bool is_measured = false;
   for (bool goes_on = true; goes_on && !node_.draining();) {
     how.before = simulations_[name];
     how.now = node_.loop.now();
     Result<SimulationUsage> runs = co_await node_.in_store(Lane::kPublish, measure_simulation, name, how);
     goes_on = runs && is_partial(*runs);
+    is_measured = runs && !goes_on;
     if (runs) simulations_[name] = std::move(*runs);
   }
   measuring_.erase(name);
+  co_return is_measured;
 }
 
 }  // namespace tp

@@ -1,5 +1,5 @@
-// Tells helpers how their users stand. Helpers ask the oldest one that answers, so that the store is measured
-// once for the pool. Any helper can do it: all that it knows comes from the store and from their reports.
+// Tells helpers how their users stand. Helpers ask the oldest few that answer, so that the store is measured
+// only by those. Any helper can do it: all that it knows comes from the store and from their reports.
 #pragma once
 
 #include "common/usage/account.hpp"
@@ -8,7 +8,7 @@
 
 namespace tp {
 
-// The answer lacks users of whom the store has told nothing yet.
+// The answer lacks users of whom it knows nothing yet.
 struct ReportUsers {
   static constexpr uint16_t kType = 124;
   static constexpr Duration kAnsweredBy = 500ms;
@@ -26,17 +26,25 @@ class Accountant {
   struct Followed {
     Account account;
     Instant asked;
-    bool is_known = false;
+    Instant since;
+    bool has_looked = false;
   };
 
+  Followed& begin_following(const std::string& user);
+  [[nodiscard]] bool follows_unasked(const std::string& user) const;
   void on_report(const ReportUsers& report, const Caller& caller);
   Task<> answer(ReportUsers report, Caller caller);
   Task<> follow(std::string user);
   Task<> look_at(std::string user, Followed& followed);
   Task<> keep_surveying();
   Task<bool> survey();
-  Task<> measure(std::string name, bool is_thorough);
-  [[nodiscard]] std::set<std::string> simulations_of(const std::string& user) const;
+  Task<bool> measure_user(std::string user);
+  Task<bool> measure(std::string name, bool is_thorough);
+  // Those of `names` that may be the user's.
+  [[nodiscard]] std::set<std::string> simulations_of(const std::string& user,
+                                                     const std::vector<std::string>& names) const;
+  [[nodiscard]] StoredBytes stored_by(const std::string& user) const;
+  void keep_only(std::vector<std::string> names);
 
   Node& node_;
   std::map<std::string, Followed> users_;  // While helpers report on them.

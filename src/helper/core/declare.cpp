@@ -23,7 +23,7 @@ Result<std::string> claim_name(Store& store, const std::string& name, const Prin
 }
 
 Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
-                                  const PoolName& pool, int64_t unix_ms) {
+                                  const PoolName& pool, int64_t unix_ms, const Result<>& may_be_new) {
   const RunId id = declaration.id.by_name();
   const std::string folder = layout::name_folder(id.name);
   Result<std::vector<StoreEntry>> entries;
@@ -46,6 +46,8 @@ Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, 
       return check_owner(id.name, left->owner, who).map([&] { return std::move(*left); });
     if (!left && left.error().code != Code::kNotFound) return left;
   }
+
+  if (is_new && !may_be_new) return fail(may_be_new.error());
 
   const auto expect_run = [&] {
     store.expect_create(layout::declaration(id));

@@ -12,6 +12,6 @@ Result<std::string> claim_name(Store& store, const std::string& name, const Prin
 // The run as the store has it, whose declaration may be another's. Unless someone has, it claims the
 // simulation's name for `who`, and declares the run in the store. kConflict if another pool has it. Blocks.
 Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
-                                  const PoolName& pool, int64_t unix_ms);
+                                  const PoolName& pool, int64_t unix_ms, const Result<>& may_be_new = {});
 
 }  // namespace tp

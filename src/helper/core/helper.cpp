@@ -37,9 +37,10 @@ class Helper::Parts {
                 }}),
         analyst_(node_, std::move(config.analysis)),
         assembler_(node_, analyst_, config.least_early_flush),
-        keeper_(node_, members_, {proposer_, assembler_, clocks_, members_.recent_digests(), traffic_},
+        keeper_(node_, members_,
+                {proposer_, assembler_, clocks_, members_.recent_digests(), traffic_, users()},
                 config.ledger),
-        opener_(node_, members_, keeper_, looks_),
+        opener_(node_, members_, keeper_, looks_, users()),
         signer_(config.signing_key),
         intake_(node_, depot_, copier_, users(), signer_, opener_, traffic_),
         commit_desk_(node_, proposer_, signer_, opener_, traffic_),
@@ -57,7 +58,7 @@ class Helper::Parts {
         workers_.gate().set_opening(id, run ? run->ledger.opening() : Opening());
       }
     });
-    user_reports_.start(std::bind_front(&Intake::held_by_user, &intake_));
+    user_reports_.start(std::bind_front(&Intake::report_on_users, &intake_));
     node_.directory.observe([this, given = config.failures, known = FailureSetting(),
                              tell = std::move(config.on_failures)]() mutable {
       const FailureSetting now = std::max(given, node_.directory.failures_entry().setting);

@@ -41,11 +41,12 @@ Task<> let_leave(Node& node, Members& members, RunId run) { co_await look_up(nod
 
 }  // namespace
 
-Opener::Opener(Node& node, Members& members, Keeper& keeper, RunLooks& looks)
+Opener::Opener(Node& node, Members& members, Keeper& keeper, RunLooks& looks, UserMeter& users)
     : node_(node),
       members_(members),
       keeper_(keeper),
       looks_(looks),
+      admission_(node, users),
       entering_(node.loop, kEntriesAtOnce),
       pacing_(node.loop, kPacersAtOnce) {
   node_.directory.observe([this] {
@@ -274,13 +275,16 @@ Task<> Opener::give_way(ArrangeRun request) {
 
 // The store decides which declaration counts.
 Task<Result<>> Opener::enter(ArrangeRun& request, Instant deadline) {
+  const uint64_t bytes = request.declaration ? serialize(*request.declaration).size() : 0;
+  const Result<> may_be_new = co_await admission_.check_declaring(request.user, bytes);
   const Semaphore::Permit permit = co_await entering_.take();
   if (node_.loop.now() >= deadline) co_return fail(Code::kUnavailable, "many runs are being opened");
+  if (const Result<> fits = admission_.check_entering(request.user); !fits) co_return fits;
   const Principal who{request.user};
   if (request.declaration) request.declaration->id.uid = uid_from(node_.loop.random());
   const auto reading = request.declaration
                            ? node_.in_store(Lane::kControl, declare_in_store, *request.declaration, who,
-                                            node_.pool, node_.loop.unix_ms())
+                                            node_.pool, node_.loop.unix_ms(), may_be_new)
                            : node_.in_store(Lane::kControl, recall_run, request.run, node_.pool);
   // In a slow store this outlasts the call that began it. A later call then finds the entry.
   const Instant give_up = node_.loop.now() + kLongestEntry;
@@ -296,9 +300,11 @@ Task<Result<>> Opener::enter(ArrangeRun& request, Instant deadline) {
   request.stored = entry.declaration.id.uid;
   if (entry.closed() && request.declaration) co_return fail(closed_error(request.run));
   if (const Result<> same = check_same(entry.declaration, request.declaration); !same) co_return same;
+  if (const Result<> fits = admission_.check_entering(entry.owner); !fits && !entry.closed()) co_return fits;
   if (entry.ledger.number > 0) node_.count("run_brought_back");
   const bool is_new =
       request.declaration && comes_from(entry.declaration.id.uid, request.declaration->id.uid);
+  if (is_new) admission_.note_declared(request.user, bytes);
   if (entry.ledger.parked() && !entry.closed()) keeper_.wake(entry.declaration.id, is_new);
   co_return co_await take_in(node_, members_, entry);
 }

@@ -7,6 +7,7 @@
 #include "helper/core/keeper.hpp"
 #include "helper/core/pause_watch.hpp"
 #include "helper/core/removed_runs.hpp"
+#include "helper/core/run_admission.hpp"
 #include "helper/core/run_looks.hpp"
 #include "helper/node/run_waker.hpp"
 
@@ -35,7 +36,7 @@ struct ArrangeRun {
 
 class Opener final : public RunWaker {
  public:
-  Opener(Node& node, Members& members, Keeper& keeper, RunLooks& looks);
+  Opener(Node& node, Members& members, Keeper& keeper, RunLooks& looks, UserMeter& users);
 
   // The run, once it takes blocks. If its ledger is still parked after a few seconds, the run as it is.
   Task<Result<RunRef>> open(Declaration declaration, Principal who);
@@ -69,6 +70,7 @@ class Opener final : public RunWaker {
   Members& members_;
   Keeper& keeper_;
   RunLooks& looks_;
+  RunAdmission admission_;
   PauseWatch pauses_{node_.loop};
   RemovedRuns removed_;
   std::map<RunId, Signal> delegated_;  // With the opens that wait behind the one at work.

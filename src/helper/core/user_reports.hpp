@@ -1,15 +1,15 @@
-// Reports to the pool's accountant what this helper takes of each user, and keeps their allowances up to
-// date. A send waits for it only beyond this helper's part of a quota.
+// Reports to the pool's accountants what this helper takes of each user, and keeps their allowances up to
+// date. A send waits for them only beyond this helper's part of a quota.
 #pragma once
 
-#include "helper/node/node.hpp"
+#include "helper/core/accountant.hpp"
 #include "helper/node/user_meter.hpp"
 
 namespace tp {
 
 class UserReports {
  public:
-  using HeldByUser = std::function<std::map<std::string, uint64_t>()>;
+  using HeldByUser = std::function<UserReportsByName()>;
 
   explicit UserReports(Node& node) : node_(node) {}
 
@@ -19,7 +19,10 @@ class UserReports {
 
  private:
   Task<> keep_reporting(HeldByUser held_by_user);
-  [[nodiscard]] Identity accountant();
+  [[nodiscard]] std::vector<Identity> accountants();
+  // Nothing if no accountant answers.
+  Task<std::optional<ReportUsers::Reply>> consult(ReportUsers report);
+  Task<> ask(Identity accountant, ReportUsers report, Inbox<Result<ReportUsers::Reply>> replies);
 
   Node& node_;
   Allowances allowances_;

@@ -81,21 +81,16 @@ std::optional<Journal::EntryId> Depot::any_entry() const {
   return stripes_.by_step().empty() ? std::nullopt : stripes_.by_step().begin()->second.front()->entry;
 }
 
-// Later steps can leave neither the staging space nor a full store until this one has its blocks. On a disk
-// that is nearly full they come a few at a time, so that there is room to store each.
 bool Depot::takes_late(const StepName& step) const {
-  if (!write_back_.room().is_late(step)) return false;
-  return !full_for_repairs() || (holdings_.only_disk_is_short() && !holdings_.batches().contains(step));
+  return write_back_.room().is_late(step) && !full_for_repairs();
 }
 
-std::function<void(Result<>)> Depot::admit(const StepName& step, uint64_t bytes,
-                                           std::function<void(Result<>)> done) {
+std::function<void(Result<>)> Depot::admit(uint64_t bytes, Room room, std::function<void(Result<>)> done) {
   const auto refusal = [](const char* why) {
     return Result<>(fail(Code::kUnavailable, "the helper {}", why));
   };
   // A disk that has just recovered may be the only place for a copy. Partners do not count on it yet.
-  const bool is_full = (holdings_.disk_full() || needs_its_room(bytes)) &&
-                       !(write_back_.room().is_late(step) && holdings_.only_disk_is_short());
+  const bool is_full = room == Room::kWithinLimit && (holdings_.disk_full() || needs_its_room(bytes));
   if (node_.draining() || disk_watch_.fails_now() || is_full) {
     const char* const trouble = disk_watch_.fails_now() ? "has a failing disk" : "has no staging space left";
     const Result<> refused = refusal(node_.draining() ? "is draining" : trouble);
@@ -107,18 +102,18 @@ std::function<void(Result<>)> Depot::admit(const StepName& step, uint64_t bytes,
   };
 }
 
-void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done) {
+void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done, Room room) {
   uint64_t bytes = 0;
   for (const Record& record : records) bytes += record.header.body_size();
-  auto on_synced = admit({records.front().run, records.front().header.step}, bytes, std::move(done));
+  auto on_synced = admit(bytes, room, std::move(done));
   if (!on_synced) return;
   watch_.await_placing(holdings_.add(std::move(records), std::move(on_synced)));
   if (holdings_.crowded()) write_back_.wake();
 }
 
-void Depot::hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners) {
-  auto on_synced =
-      admit({stripe.run, stripe.members.front().header.step}, stripe.parity.size(), std::move(done));
+void Depot::hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners,
+                 Room room) {
+  auto on_synced = admit(stripe.parity.size(), room, std::move(done));
   if (!on_synced) return;
   node_.count("stripes_held");
   stripes_.add(stripe, partners, std::move(on_synced));

@@ -16,12 +16,18 @@ class Depot {
   Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes, uint64_t cache_bytes,
         DepotHooks hooks);
 
+  enum class Room : uint8_t {
+    kWithinLimit,
+    kInLane,  // The caller keeps it within bounds.
+  };
+
   // Records of one step, with one sync for all. `done` runs later, once every one is synced here, or with an
   // error. One that is held already counts once it is synced. A helper that drains, or whose disk is full or
   // fails, takes none.
-  void hold(std::vector<Record> records, std::function<void(Result<>)> done);
+  void hold(std::vector<Record> records, std::function<void(Result<>)> done, Room room = Room::kWithinLimit);
   // The same for a stripe's parity, which `partners` have too.
-  void hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners = {});
+  void hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners = {},
+            Room room = Room::kWithinLimit);
   // The sender's word on who has synced these records; the first packs. It may come twice, be wrong or never
   // come, so it decides only who writes them first. The caller checks that the sender may write to the run.
   void placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders,
@@ -42,6 +48,7 @@ class Depot {
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
   [[nodiscard]] const Stripes& stripes() const { return stripes_; }
   [[nodiscard]] uint64_t held_bytes() const { return holdings_.held_bytes() + stripes_.held_bytes(); }
+  [[nodiscard]] std::map<RunId, WaitingBytes> to_pack() const { return write_back_.to_pack(); }
   [[nodiscard]] uint64_t cached_bytes() const { return holdings_.cached_bytes(); }
   [[nodiscard]] Exposed exposure() const { return repair_.exposure(); }
   // How many further failures all that it holds would survive, up to the pool's setting.
@@ -50,6 +57,7 @@ class Depot {
   // True if packs wait behind this step, and there is room for its blocks that others do not get.
   [[nodiscard]] bool takes_late(const StepName& step) const;
   [[nodiscard]] bool store_failing() const { return write_back_.store_failing(); }
+  [[nodiscard]] bool store_is_down() const { return write_back_.is_stuck() && !write_back_.store_full(); }
   [[nodiscard]] bool store_full() const { return write_back_.store_full(); }
 
  private:
@@ -60,8 +68,7 @@ class Depot {
   }
   void note_raise();
   // Empty if it has refused. Otherwise what to call once the bytes are synced.
-  std::function<void(Result<>)> admit(const StepName& step, uint64_t bytes,
-                                      std::function<void(Result<>)> done);
+  std::function<void(Result<>)> admit(uint64_t bytes, Room room, std::function<void(Result<>)> done);
   void assign(const StepName& step, std::span<const HeldRef> records, Incarnation packer);
   // False if it has refused the call.
   [[nodiscard]] bool can_answer(const HelperId& to, const Caller& caller) const;

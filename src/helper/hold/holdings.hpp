@@ -25,6 +25,8 @@ struct Held {
   uint64_t header_memory = 0;  // Once it is decoded, which can take many times its bytes.
   uint64_t memory = 0;         // Of the whole record, while it is cached or loaded.
   Instant since;
+  uint64_t packed_size = 0;             // About what it takes in the store.
+  bool counts_to_pack = false;          // In the queue of the one helper that its sender chose for that.
   Instant repair_due = Instant::max();  // If it is on the watchlist.
   Instant exposed_since = Instant::max();
   Instant lacks_since = Instant::max();  // A copy.
@@ -107,6 +109,8 @@ class Holdings {
   [[nodiscard]] bool only_disk_is_short() const {
     return journal_.is_short_of_space() && disk_bytes() < disk_limit_ / 8 * 7 && count_ <= kMostRecords;
   }
+  // Half of the margin, for the blocks of next steps.
+  [[nodiscard]] uint64_t lane_bytes() const { return std::min(disk_limit() / 16, room_on_disk()); }
   [[nodiscard]] bool cache_crowded() const { return cached_bytes_ > cache_limit_ / 2; }
   // For records that are saved already. Those that are not synced yet cannot leave the cache.
   [[nodiscard]] bool full_for_repairs() const { return disk_full() || cached_bytes_ > 2 * cache_limit_; }

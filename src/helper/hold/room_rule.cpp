@@ -1,5 +1,7 @@
 #include "helper/hold/room_rule.hpp"
 
+#include <numeric>
+
 #include "common/format/layout.hpp"
 #include "common/store/ballast.hpp"
 #include "common/store/results.hpp"
@@ -11,6 +13,7 @@ namespace {
 constexpr double kBallastRatio = 3;
 constexpr double kOverheadOfABlock = 1024;  // In packs' indexes and the manifest.
 constexpr double kMostBallastBytes = 0x1p40;
+constexpr uint64_t kStepsListed = 9;
 
 Result<bool> is_next(Store& store, const StepName& step) {
   if (step.step == 0) return true;
@@ -27,7 +30,32 @@ Result<uint64_t> stored_bytes(Store& store, const RunId& run, StepIndex step) {
   });
 }
 
-// Holders write their oldest steps first, so the step before this one is the fuller one.
+// No step needs more than its raw bytes from both of their holders.
+uint64_t ballast_for(const Declaration& declaration, double bytes_ahead) {
+  const double largest_step = declaration.writers > 0
+                                  ? kMostBallastBytes
+                                  : declaration.step_bytes() + kOverheadOfABlock * declaration.slot_count();
+  return static_cast<uint64_t>(
+      std::min({kBallastRatio * bytes_ahead, kCopies * largest_step, kMostBallastBytes}));
+}
+
+// Of the steps after `next`, up to this one. A few are listed, and the others taken to be like their median.
+Result<double> stored_ahead(Store& store, const StepName& step, StepIndex next) {
+  const uint64_t steps = step.step - next;
+  std::vector<uint64_t> sizes(std::min(steps, kStepsListed));
+  const Result<> listed = store.overlap(sizes.size(), [&](size_t index) {
+    // At uneven distances, or they could all be those with a field that is written every n-th step.
+    const uint64_t stretch = steps / sizes.size();
+    const uint64_t back = index == 0 ? 0 : index * stretch + mix(step.step, index) % stretch;
+    return stored_bytes(store, step.run, step.step - back).map([&](uint64_t bytes) { sizes[index] = bytes; });
+  });
+  std::ranges::sort(sizes);
+  return listed.map([&] {
+    return static_cast<double>(std::reduce(sizes.begin(), sizes.end())) +
+           static_cast<double>(sizes[sizes.size() / 2]) * static_cast<double>(steps - sizes.size());
+  });
+}
+
 Result<uint64_t> ballast_before(Store& store, const StepName& step, uint64_t bytes) {
   const Result<RunInfo> run = read_run_info(store, step.run);
   // Whoever writes the file deals with a run that has gone or is damaged.
@@ -36,11 +64,8 @@ Result<uint64_t> ballast_before(Store& store, const StepName& step, uint64_t byt
                                                                                      : fail(run.error());
   const Result<StepIndex> next = count_published(store, step.run);
   if (!next || *next >= step.step) return next.map([](StepIndex /*next*/) { return uint64_t{0}; });
-  const Result<uint64_t> beside = stored_bytes(store, step.run, step.step);
-  if (!beside) return beside;
-  return stored_bytes(store, step.run, step.step - 1).map([&](uint64_t before) {
-    const auto of_one_step = static_cast<double>(std::max(before, *beside + bytes));
-    return ballast_for(run->declaration, of_one_step * static_cast<double>(step.step - *next));
+  return stored_ahead(store, step, *next).map([&](double ahead) {
+    return ballast_for(run->declaration, ahead + static_cast<double>(bytes));
   });
 }
 
@@ -58,15 +83,6 @@ Result<> drop_filler(Store& store, const StepName& step) {
 
 }  // namespace
 
-// No step needs more than its raw bytes from both of their holders.
-uint64_t ballast_for(const Declaration& declaration, double bytes_ahead) {
-  const double largest_step = declaration.writers > 0
-                                  ? kMostBallastBytes
-                                  : declaration.step_bytes() + kOverheadOfABlock * declaration.slot_count();
-  return static_cast<uint64_t>(
-      std::min({kBallastRatio * bytes_ahead, kCopies * largest_step, kMostBallastBytes}));
-}
-
 Result<> check_next_or_free(Store& store, const StepName& step, uint64_t bytes) {
   if (const std::optional<StoreSpace> space = store.space(); !space || space->free_bytes >= bytes) return {};
   return is_next(store, step).and_then([](bool next) {
@@ -74,25 +90,30 @@ Result<> check_next_or_free(Store& store, const StepName& step, uint64_t bytes) 
   });
 }
 
-Result<bool> make_room(Store& store, const StepName& step, uint64_t bytes, uint64_t seed) {
-  std::optional<uint64_t> ballast;
-  for (bool has_grown = false;; has_grown = true) {
+Result<uint64_t> make_room(Store& store, const StepName& step, const RoomWanted& wanted) {
+  std::optional<uint64_t> own;
+  uint64_t all = 0;
+  for (uint64_t seed = wanted.seed;;) {
     const Result<bool> next = is_next(store, step);  // It may become so while the ballast grows.
-    if (!next || *next) return next.map([&](bool /*next*/) { return has_grown; });
-    if (!ballast) {
-      const Result<uint64_t> needed = ballast_before(store, step, bytes);
-      if (!needed) return fail(needed.error());
-      ballast = *needed;
+    if (!next || *next) return next.map([&](bool /*next*/) { return own.value_or(0); });
+    if (!own) {
+      Result<uint64_t> needed = ballast_before(store, step, wanted.bytes);
+      if (!needed) return needed;
+      own = *needed;
+      all = *own + wanted.ballast_of_other_runs;
     }
-    const Result<bool> is_whole = grow_step_ballast(store, *ballast, seed = mix(seed, 1));
-    if (!is_whole || *is_whole) return is_whole;
+    Result<bool> is_ready = grow_step_ballast(store, all, seed = mix(seed, 1));
+    if (is_ready == true && wanted.has_lacked_room && all > 0)
+      is_ready = fits_beside_step_ballast(store, wanted.bytes, all, seed);
+    if (!is_ready && is_ready.error().code == Code::kDenied) return 0;  // No wait would change that.
+    if (!is_ready || *is_ready) return is_ready.map([&](bool /*is_ready*/) { return *own; });
   }
 }
 
 Result<> put_in_room(Store& store, const StepName& step, const std::string& key, const Buffers& contents,
                      uint64_t leaves_free) {
   if (key.ends_with(layout::kStripeSuffix)) {
-    const Result<bool> room = make_room(store, step, total_size(contents), checksum(bytes_of(key)));
+    const Result<uint64_t> room = make_room(store, step, {total_size(contents), checksum(bytes_of(key))});
     if (!room) return fail(room.error());
   }
   Result<> written = store.put_leaving(key, contents, leaves_free);

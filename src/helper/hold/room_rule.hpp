@@ -7,16 +7,20 @@
 
 namespace tp {
 
-// For a run with so many bytes in the store ahead of its next step. No I/O.
-uint64_t ballast_for(const Declaration& declaration, double bytes_ahead);
-
 // kNoSpace unless the step is next, or so many bytes are free. In the room that is kept for users who have
 // little, what lies ahead could use up the owner's part, and no ballast would give that back.
 Result<> check_next_or_free(Store& store, const StepName& step, uint64_t bytes);
 
-// Call it before a file of so many bytes is written for the step. kNoSpace if that must wait. True if it
-// relies on ballast.
-Result<bool> make_room(Store& store, const StepName& step, uint64_t bytes, uint64_t seed);
+struct RoomWanted {
+  uint64_t bytes = 0;
+  uint64_t seed = 0;
+  uint64_t ballast_of_other_runs = 0;
+  bool has_lacked_room = false;  // So the store is likely to be full, and a next step to drop the ballast.
+};
+
+// Call it before a file is written for the step. kNoSpace if that must wait. Gives the bytes of ballast that
+// the run relies on.
+Result<uint64_t> make_room(Store& store, const StepName& step, const RoomWanted& wanted);
 
 // Writes a pack or a stripe. One of a next step takes the ballast's room if it must. Any other pack must have
 // had make_room(); a stripe gets it here. `leaves_free` is as in Store::put_leaving().

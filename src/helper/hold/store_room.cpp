@@ -14,7 +14,12 @@ constexpr Duration kBallastLookInterval = 2s;
 }  // namespace
 
 StoreRoom::StoreRoom(Node& node, const Holdings& holdings, UserMeter& users)
-    : node_(node), holdings_(holdings), users_(users) {}
+    : node_(node), holdings_(holdings), users_(users) {
+  // The helpers that wrote the ballast may have gone by the time that the pool is idle.
+  node_.directory.observe([this] {
+    if (node_.directory.helpers_changed() && node_.is_oldest()) watch_ballast();
+  });
+}
 
 void StoreRoom::note_backlog() { wary_until_ = node_.loop.now() + kWaryFor; }
 
@@ -48,7 +53,23 @@ Task<> StoreRoom::await_allowance(RunId run) {
     co_await sleep(node_.loop, kAllowancePoll);
 }
 
-Task<Result<>> StoreRoom::make_for(StepName step, uint64_t bytes) {
+void StoreRoom::note_no_space() {
+  was_full_ = true;
+  scarce_until_ = node_.loop.now() + kWaryFor;
+}
+
+// True if a write has lately found no space, or the store is nearly full and a pack from each helper would
+// fill it.
+Task<bool> StoreRoom::room_is_scarce() {
+  if (node_.loop.now() < scarce_until_) co_return true;
+  if (node_.loop.now() < ample_until_) co_return false;
+  const std::optional<StoreSpace> space = co_await node_.in_store(Lane::kBulk, &Store::space);
+  const bool is_ample = !space || space->free_bytes > kMostPackBytes * node_.directory.ring().size();
+  if (is_ample) ample_until_ = node_.loop.now() + kReportPeriod;
+  co_return !is_ample && is_tight(space);
+}
+
+Task<Result<>> StoreRoom::make_for(StepName step, uint64_t bytes, bool has_lacked_room) {
   users_.note_active(node_.directory.owner_of(step.run));
   if (leaves_free(step.run) == UINT64_MAX) co_await await_allowance(step.run);
   if (std::exchange(was_full_, false)) {
@@ -61,11 +82,22 @@ Task<Result<>> StoreRoom::make_for(StepName step, uint64_t bytes) {
     const Result<> may = co_await node_.in_store(Lane::kBulk, check_next_or_free, step, kept + bytes);
     if (!may) co_return may;
   }
-  if (moves && node_.loop.now() >= wary_until_) co_return Result<>();
-  const Result<bool> ballasted =
-      co_await node_.in_store(Lane::kBulk, make_room, step, bytes, node_.loop.random());
-  if (ballasted.value_or(true) && !std::exchange(uses_ballast_, true)) scope_.spawn(drop_unneeded_ballast());
-  co_return ballasted.map([](bool /*ballasted*/) {});
+  const bool is_scarce = co_await room_is_scarce();
+  if (moves) ballast_.erase(step.run);
+  if (moves && !is_scarce && node_.loop.now() >= wary_until_) co_return Result<>();
+  RoomWanted wanted{bytes, node_.loop.random(), 0, has_lacked_room};
+  std::erase_if(ballast_, [this](const auto& item) { return !node_.directory.run(item.first); });
+  // Otherwise one run's ballast does for all.
+  for (const auto& [run, its] : ballast_)
+    wanted.ballast_of_other_runs += is_scarce && run != step.run ? its : 0;
+  const Result<uint64_t> ballast = co_await node_.in_store(Lane::kBulk, make_room, step, wanted);
+  if (ballast.value_or(0) > 0) ballast_[step.run] = *ballast;
+  if (ballast != 0U) watch_ballast();
+  co_return ballast.map([](uint64_t /*bytes*/) {});
+}
+
+void StoreRoom::watch_ballast() {
+  if (!std::exchange(uses_ballast_, true)) scope_.spawn(drop_unneeded_ballast());
 }
 
 Task<bool> StoreRoom::has_a_late_step() {
@@ -94,7 +126,7 @@ Task<> StoreRoom::drop_unneeded_ballast() {
       if (is_awaited) continue;
     }
     const Result<> dropped = co_await node_.in_store(Lane::kBulk, drop_step_ballast);
-    if (dropped) break;
+    if (dropped || dropped.error().permanent()) break;
   }
   uses_ballast_ = false;
 }

@@ -14,9 +14,9 @@ class StoreRoom {
   // After a write that failed, or for records from an earlier life: a backlog may meet a store with little
   // room.
   void note_backlog();
-  void note_no_space() { was_full_ = true; }
+  void note_no_space();
   // Call it before writing a pack of this step. kNoSpace if that must wait.
-  Task<Result<>> make_for(StepName step, uint64_t bytes);
+  Task<Result<>> make_for(StepName step, uint64_t bytes, bool has_lacked_room);
   // What a pack of the run must leave to other users. An owner of whom nothing is known yet leaves the most.
   [[nodiscard]] uint64_t leaves_free(const RunId& run) const {
     return users_.allowances().leaves_free(node_.directory.owner_of(run)).value_or(UINT64_MAX);
@@ -32,14 +32,19 @@ class StoreRoom {
  private:
   Task<> await_allowance(RunId run);
   Task<bool> is_moving(StepName step);
+  Task<bool> room_is_scarce();
   Task<bool> has_a_late_step();
+  void watch_ballast();
   Task<> drop_unneeded_ballast();
 
   Node& node_;
   const Holdings& holdings_;
   UserMeter& users_;
-  std::map<RunId, StepIndex> gaps_;  // The step for which each run last had packs of later ones held here.
+  std::map<RunId, StepIndex> gaps_;    // The step for which each run last had packs of later ones held here.
+  std::map<RunId, uint64_t> ballast_;  // What each run that does not move last relied on.
   Instant wary_until_;
+  Instant scarce_until_;
+  Instant ample_until_;
   bool was_full_ = false;  // And the ballast for control files has not been seen whole since.
   bool uses_ballast_ = false;
   Scope scope_;

@@ -85,6 +85,14 @@ void WriteBack::take_now(const StepName& step, std::span<const HeldRef> records)
 void WriteBack::enqueue(Pending& pending, const HeldRef& held) {
   pending.queue.push_back(held);
   pending.bytes += held->size;
+  held->counts_to_pack = held->fresh;
+  if (held->counts_to_pack) pending.first_copy_bytes += held->packed_size;
+}
+
+std::map<RunId, WaitingBytes> WriteBack::to_pack() const {
+  std::map<RunId, WaitingBytes> runs;
+  for (const auto& [step, pending] : pending_) runs[step.run].add({pending.first_copy_bytes, step.step});
+  return runs;
 }
 
 // An assembler asks for several steps at once. Only a run's oldest has the whole head start, from when it
@@ -161,7 +169,7 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   const auto oldest = lacking_room_.lower_bound({step.run, 0});
   Result<> written = fail(Code::kNoSpace, "an earlier step waits for room in the store");
   if (oldest == lacking_room_.end() || *oldest >= step || (awaited && !pending.behind))
-    written = co_await room_.make_for(step, bytes);
+    written = co_await room_.make_for(step, bytes, store_full());
   if (!written) node_.count("pack_put_off");
   const RunRef run = node_.directory.run(step.run);
   if ((!written || store_error_) && (!run || run->closed())) {
@@ -210,7 +218,7 @@ void WriteBack::put_back(Pending& pending, std::span<const HeldRef> records) {
   std::vector<HeldRef> left(records.begin(), records.end());
   left.insert(left.end(), pending.queue.begin(), pending.queue.end());
   pending.queue.clear();
-  pending.bytes = 0;
+  pending.bytes = pending.first_copy_bytes = 0;
   for (const HeldRef& held : left) {
     if (is_gone(held)) continue;
     if (!node_.draining() && node_.directory.is_active(held->packer)) {
@@ -233,6 +241,7 @@ std::vector<HeldRef> WriteBack::next_pack(const StepName& step, Pending& pending
     const HeldRef held = std::move(pending.queue.front());
     pending.queue.pop_front();
     pending.bytes -= held->size;
+    if (std::exchange(held->counts_to_pack, false)) pending.first_copy_bytes -= held->packed_size;
     if (is_gone(held)) continue;
     bytes += held->size;
     index_bytes += held->header_memory;

@@ -40,14 +40,17 @@ class WriteBack {
   }
   // True while records wait because the store has said that it has no space.
   [[nodiscard]] bool store_full() const { return !lacking_room_.empty(); }
+  // What senders have chosen this helper to pack, and is in no pack yet.
+  [[nodiscard]] std::map<RunId, WaitingBytes> to_pack() const;
   [[nodiscard]] const StoreRoom& room() const { return room_; }
 
  private:
   using Takes = PackQueue::Takes;
   // A step of which this helper has records to pack.
   struct Pending {
-    std::deque<HeldRef> queue;  // In no pack yet. Some may be gone.
-    uint64_t bytes = 0;         // Of those.
+    std::deque<HeldRef> queue;      // In no pack yet. Some may be gone.
+    uint64_t bytes = 0;             // Of those.
+    uint64_t first_copy_bytes = 0;  // What they add to the store, if every packer writes its own.
     Instant due = Instant::max();
     bool whole = false;    // No remainder waits for more.
     bool urgent = false;   // It does not yield to intake.

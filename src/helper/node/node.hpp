@@ -90,6 +90,11 @@ class Node {
   void begin_draining() { draining_ = true; }
   [[nodiscard]] bool draining() const { return draining_; }
 
+  [[nodiscard]] bool is_oldest() const {
+    return !directory.by_age().empty() &&
+           directory.by_age().front()->identity.incarnation == self.incarnation;
+  }
+
   const Identity self;
   const PoolName pool;
   Loop& loop;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "helper/publish/empty_steps.hpp"
+
 namespace tp {
 namespace {
 
@@ -166,6 +168,14 @@ Task<> Publisher::try_step(Attempt& attempt) {
   attempt.times.mark(StageTimes::kQueue);
   std::optional<std::vector<Vote>> votes = co_await learner_.learn(step);
   attempt.times.mark(StageTimes::kVotes);
+  if (votes && votes->empty()) {
+    std::optional<StepProblem> problem =
+        co_await charge_empty_step(node_, parts_.users, run_, step, member_->acceptor().end());
+    if (problem) {
+      attempt.outcome = Publication{Publication::Kind::kWaiting, std::move(*problem)};
+      votes.reset();
+    }
+  }
   if (!votes || step < oldest_) procession_->cut(step);
   const bool goes_on = co_await procession_->reach(Procession::Gate::kComplete, step);
   if (goes_on) {

@@ -6,6 +6,7 @@
 
 #include "helper/node/step_clocks.hpp"
 #include "helper/node/traffic.hpp"
+#include "helper/node/user_meter.hpp"
 #include "helper/publish/assembler.hpp"
 #include "helper/publish/early_flush.hpp"
 #include "helper/publish/lead.hpp"
@@ -20,6 +21,7 @@ struct PublisherParts {
   StepClocks& clocks;
   DigestMemory& digests;
   TrafficLog& traffic;
+  UserMeter& users;
 };
 
 class Publisher {

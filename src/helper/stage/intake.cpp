@@ -42,7 +42,7 @@ Result<std::shared_ptr<const Declaration>> Intake::screen(const OfferPiece& offe
     declaration = {*run, &(*run)->declaration};
   }
   if (node_.draining()) return fail(Code::kUnavailable, "the helper is draining");
-  return check_room(offer, offer.repairs && who.is_pool(), !declaration).map([&] { return declaration; });
+  return declaration;
 }
 
 std::map<std::string, uint64_t> Intake::held_by_user() const {
@@ -53,21 +53,47 @@ std::map<std::string, uint64_t> Intake::held_by_user() const {
   return held;
 }
 
-// A late step gets in all the same, since what waits behind it can be neither published nor deleted. Parity
-// and a helper's copy add nothing to the store.
-Result<> Intake::check_room(const OfferPiece& offer, bool repairs, bool is_copy) {
+UserReportsByName Intake::report_on_users() const {
+  UserReportsByName reports;
+  for (const auto& [user, bytes] : held_by_user()) reports[user].held_bytes = bytes;
+  for (const auto& [run, waiting] : depot_.to_pack())
+    reports[node_.directory.owner_of(run)].to_pack[run.uid] = waiting;
+  return reports;
+}
+
+bool Intake::has_bytes_of(const StepName& step) const {
+  return depot_.holdings().batches().contains(step) || depot_.stripes().by_step().contains(step) ||
+         std::ranges::any_of(pieces_,
+                             [&](const auto& item) { return item.second.arrival.offer().step == step; });
+}
+
+// The blocks that complete a run's next step always get in, since what waits behind them can be neither
+// published nor deleted. Parity and a helper's copy add nothing to the store, so no quota applies to them.
+Result<Depot::Room> Intake::find_room(const OfferPiece& offer, bool repairs, bool is_copy) {
   const std::string user = repairs ? "" : node_.directory.owner_of(offer.step.run);
   users_.note_active(user);
-  if (depot_.takes_late(offer.step)) return {};
-  if (Result<> within = users_.allowances().check_quota(user);
-      !within && !is_copy && offer.stripe.empty() && !overtaken_.has(offer.step)) {
+  if (depot_.takes_late(offer.step)) return Depot::Room::kWithinLimit;
+  const Allowances& allowances = users_.allowances();
+  if (const Result<> within = allowances.check_block(user, offer.step.run.uid, offer.step.step);
+      !within && !is_copy && offer.stripe.empty()) {
     node_.count("pieces_over_quota");
-    return within;
+    return fail(within.error());
   }
-  if (repairs || !user.empty() ? depot_.full_for_repairs() : depot_.full()) {
-    depot_.note_refusal();
+  const uint64_t bytes = std::reduce(offer.records.begin(), offer.records.end());
+  const Result<> fits = check_staging(user, bytes, repairs);
+  if (fits) return Depot::Room::kWithinLimit;
+  depot_.note_refusal();
+  // A store that shares the disk may have filled it. Its last room is for users who have little.
+  const bool is_short = depot_.holdings().only_disk_is_short();
+  const NextStepLane::Terms terms{offer.raw.empty() ? depot_.holdings().lane_bytes() : 0,
+                                  is_short && allowances.has_little(user)};
+  if (repairs || depot_.store_is_down() || !lane_.admit(offer.step, bytes, terms)) return fail(fits.error());
+  return Depot::Room::kInLane;
+}
+
+Result<> Intake::check_staging(const std::string& user, uint64_t bytes, bool repairs) {
+  if (repairs || !user.empty() ? depot_.full_for_repairs() : depot_.full())
     return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
-  }
   if (user.empty()) return {};
   const Holdings& holdings = depot_.holdings();
   const auto [space, room] = holdings.room_for_new();
@@ -77,9 +103,8 @@ Result<> Intake::check_room(const OfferPiece& offer, bool repairs, bool is_copy)
                              holdings.room_on_disk(),
                              std::bind_front(&Holdings::reserve_of, &holdings),
                              holdings.helpers_on_disk()};
-  if (staging.takes(user, std::reduce(offer.records.begin(), offer.records.end()))) return {};
+  if (staging.takes(user, bytes)) return {};
   node_.count("pieces_over_share");
-  depot_.note_refusal();
   return fail(Code::kUnavailable, "staging space is full for user '{}': the store is slow, full or down",
               user);
 }
@@ -88,8 +113,10 @@ void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffe
   caller.expedite_next();
   if (id_of(offer.piece, caller)) return;
   const auto run = screen(offer, caller.principal());
-  Result<Arrival> arrival =
-      run.and_then([&](const auto& declaration) { return Arrival::begin(declaration, offer); });
+  const Result<Depot::Room> room = run.and_then([&](const auto& declaration) {
+    return find_room(offer, offer.repairs && caller.principal().is_pool(), !declaration);
+  });
+  Result<Arrival> arrival = room.and_then([&](Depot::Room /*room*/) { return Arrival::begin(*run, offer); });
   if (!arrival) node_.count("pieces_refused");
   if (!arrival && arrival.error().code == Code::kUnavailable) log_busy(arrival.error().message);
   if (!arrival) return caller.refuse(arrival.error());
@@ -111,7 +138,7 @@ void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffe
     request.step_bytes = arrival->step_bytes(known->declaration);
   pieces_.emplace(
       id, Incoming{std::move(*arrival), caller, *run, is_whole ? std::optional(payload) : std::nullopt,
-                   request.since, now, request.user});
+                   request.since, now, request.user, *room});
   first_piece_.ring();
   // Senders that are slow have more on its way than credit shows.
   if (arriving_bytes_ > 2 * kMostHeldBytes) return on_refused(id, kMostLate);
@@ -200,7 +227,7 @@ void Intake::hold(uint64_t id, Incoming& piece) {
         });
   }
   if (records.empty()) return on_synced(id, {});
-  depot_.hold(std::move(records), std::bind_front(&Intake::on_synced, this, id));
+  depot_.hold(std::move(records), std::bind_front(&Intake::on_synced, this, id), piece.room);
 }
 
 void Intake::hold_stripe(uint64_t id, Incoming& piece) {
@@ -216,7 +243,7 @@ void Intake::hold_stripe(uint64_t id, Incoming& piece) {
   for (const StripeMember& member : stripe->members)
     piece.blocks.emplace_back(RecordKey{member.header.slot, member.header.digest});
   piece.copied.emplace(piece.blocks.size(), Receipts());
-  depot_.hold(*stripe, std::bind_front(&Intake::on_synced, this, id));
+  depot_.hold(*stripe, std::bind_front(&Intake::on_synced, this, id), {}, piece.room);
 }
 
 // Each record's safety rests on all the others' holders, so none may be known to have gone.

@@ -8,7 +8,7 @@
 #include "helper/stage/arrival.hpp"
 #include "helper/stage/copier.hpp"
 #include "helper/stage/credit.hpp"
-#include "helper/stage/overtaken_steps.hpp"
+#include "helper/stage/next_step_lane.hpp"
 
 namespace tp {
 
@@ -21,8 +21,8 @@ class Intake {
   void close();
   [[nodiscard]] bool has_pieces() const { return !pieces_.empty(); }
   [[nodiscard]] const Credit& credit() const { return credit_; }
-  // Records, and those on their way.
-  [[nodiscard]] std::map<std::string, uint64_t> held_by_user() const;
+  // What this helper has of each user.
+  [[nodiscard]] UserReportsByName report_on_users() const;
 
  private:
   struct Incoming {
@@ -33,6 +33,7 @@ class Intake {
     Instant first_tried;
     Instant heard;
     std::string owner;
+    Depot::Room room = Depot::Room::kWithinLimit;
     std::optional<Instant> granted;
     std::vector<Result<RecordKey>> blocks;  // Once it is complete.
     bool is_synced = false;
@@ -42,7 +43,11 @@ class Intake {
 
   [[nodiscard]] Result<std::shared_ptr<const Declaration>> screen(const OfferPiece& offer,
                                                                   const Principal& who);
-  [[nodiscard]] Result<> check_room(const OfferPiece& offer, bool repairs, bool is_copy);
+  // Records, and those on their way.
+  [[nodiscard]] std::map<std::string, uint64_t> held_by_user() const;
+  [[nodiscard]] Result<Depot::Room> find_room(const OfferPiece& offer, bool repairs, bool is_copy);
+  [[nodiscard]] Result<> check_staging(const std::string& user, uint64_t bytes, bool repairs);
+  [[nodiscard]] bool has_bytes_of(const StepName& step) const;
   void on_offer(const OfferPiece& offer, const Caller& caller, const Buffer& payload);
   void on_part(const PiecePart& part, const Caller& caller, const Buffer& payload);
   void on_cancel(const CancelPiece& request, const Caller& caller);
@@ -71,7 +76,7 @@ class Intake {
   TrafficLog& traffic_;
   uint64_t disk_;
   Credit credit_;
-  OvertakenSteps overtaken_{node_};
+  NextStepLane lane_{node_, std::bind_front(&Intake::has_bytes_of, this)};
   uint64_t last_id_ = 0;
   std::map<uint64_t, Incoming> pieces_;
   std::map<std::pair<uint64_t, std::string>, uint64_t> ids_;  // By the sender's number and user.

@@ -220,6 +220,7 @@ Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
     submitted.ledger_trouble.clear();
     const Inbox<Result<Receipts>> placing = waitlist_.add(block);
     const Result<Receipts> receipts = co_await placing;
+    waitlist_.settle(block);
     room_.ring();  // A stripe has let go of its bytes.
     if (!receipts) co_return fail(receipts.error());
     const Instant placed = loop_.now();

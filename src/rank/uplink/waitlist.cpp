@@ -29,6 +29,7 @@ void Waitlist::enqueue(Block& block) {
 void Waitlist::call_back(Block& block) {
   if (const std::optional<Instant> left = std::exchange(block.left_alone, std::nullopt))
     leavers_.erase({*left, block.serial});
+  sent_.erase(block.serial);
   block.piece.reset();
 }
 
@@ -83,9 +84,46 @@ void Waitlist::take_out(Run& run, Block& block) {
   if (was_ready || run.unfetched.erase(&block) + run.fetching.erase(&block) > 0) run.bytes -= block.size;
 }
 
-void Waitlist::remove(Block& block) {
+void Waitlist::settle(Block& block) {
   if (const auto run = runs_.find(block.run.id); run != runs_.end()) take_out(run->second, block);
+  sent_.erase(block.serial);
+}
+
+void Waitlist::remove(Block& block) {
+  settle(block);
   call_back(block);
+}
+
+// Their ranks still have the bytes.
+void Waitlist::take_back(const RunId& id, StepIndex from) {
+  std::vector<Block*> blocks(runs_[id].ready.begin(), runs_[id].ready.end());
+  for (const auto& [serial, block] : sent_) blocks.push_back(block);
+  for (Block* block : blocks) {
+    if (block->run.id != id || block->step < from) continue;
+    settle(*block);
+    block->bytes = {};
+    enqueue(*block);
+  }
+}
+
+// A pool that has no room for some blocks still takes those of a run's next step. So refused blocks give up
+// their place and their memory to an earlier step of their run, and their memory to a run that has none.
+void Waitlist::make_way() {
+  const auto lacks_memory = [this](const auto& item) {
+    const auto& [id, run] = item;
+    return !run.unfetched.empty() && run.fetching.empty() && run.ready.empty() && placer_.held_bytes(id) == 0;
+  };
+  for (const auto& [id, refused] : placer_.refused_steps()) {
+    Run& run = runs_[id];
+    StepIndex earliest = refused;
+    for (const Blocks* waiting : {&run.unfetched, &run.ready}) {
+      if (!waiting->empty()) earliest = std::min(earliest, (*waiting->begin())->step);
+    }
+    if (earliest < refused) take_back(id, earliest + 1);
+    if (held_bytes() < kMostHeldBytes || std::ranges::none_of(runs_, lacks_memory)) continue;
+    take_back(id, 0);
+    run.last_turn = ++turns_;
+  }
 }
 
 uint64_t Waitlist::held_bytes() const {
@@ -124,6 +162,7 @@ uint64_t Waitlist::promised_bytes(const Run& run) const {
 }
 
 void Waitlist::pump() {
+  make_way();
   for (auto& [id, run] : runs_) {
     std::erase_if(run.stripes, [](const auto& weak) { return weak.expired(); });
     run.is_gathering = run.is_gathering && loop_.now() < run.gap_ends;
@@ -267,6 +306,7 @@ Piece Waitlist::take_piece(Run& run, std::span<Block* const> blocks) {
   if (first.is_raw) piece.copies = 1;
   for (Block* block : blocks) {
     take_out(run, *block);
+    sent_[block->serial] = block;
     piece.keys.push_back({block->raw.slot, block->raw.digest});
     block->is_raw ? piece.raw.push_back(block->raw) : piece.records.push_back(block->size);
     piece.bytes.push_back(std::exchange(block->bytes, {}));

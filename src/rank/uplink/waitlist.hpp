@@ -44,6 +44,8 @@ class Waitlist {
 
   Inbox<Result<Receipts>> add(Block& block);
   void supply(Block& block, Buffer bytes);
+  // Call it when add() has answered.
+  void settle(Block& block);
   void remove(Block& block);
   // Call it when there may be room, and now and then, since a rank may not answer a fetch.
   void pump();
@@ -90,6 +92,8 @@ class Waitlist {
   void close_stripes(const RunId& id, const Run& run);
   void send_piece(Run& run);
   Piece take_piece(Run& run, std::span<Block* const> blocks);
+  void make_way();
+  void take_back(const RunId& id, StepIndex from);
   void fetch_ahead(Run& run, uint64_t& held);
   void ask_to_shrink();
   void ask_slow_leavers_to_shrink();
@@ -107,6 +111,7 @@ class Waitlist {
   Placer& placer_;
   std::map<RunId, Run> runs_;
   std::map<std::pair<Instant, uint64_t>, Block*> leavers_;  // Alone and lately, by when and by serial.
+  std::map<uint64_t, Block*> sent_;                         // In pieces that are not placed yet, by serial.
   uint64_t least_striped_bytes_;
   bool has_view_ = false;
   uint64_t turns_ = 0;

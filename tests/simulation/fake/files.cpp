@@ -31,7 +31,7 @@ Result<Buffer> Files::read(const std::string& key, uint64_t offset, uint64_t siz
 }
 
 std::vector<Files::Map::value_type*> Files::under(const std::string& folder) {
-  const std::string prefix = folder + '/';
+  const std::string prefix = folder.empty() ? "" : folder + '/';
   std::vector<Map::value_type*> found;
   for (auto it = files_.lower_bound(prefix); it != files_.end() && it->first.starts_with(prefix); ++it)
     found.push_back(&*it);
@@ -65,6 +65,19 @@ Result<> Files::sync(const std::string& folder) {
     for (FileObserver* observer : observers) observer->on_durable(key, file.bytes);
   }
   return {};
+}
+
+bool Files::fits(const std::string& key, uint64_t bytes) const {
+  const auto takes_room = [this](std::string name) {
+    constexpr std::string_view kSteps = "/steps/";
+    const size_t at = name.find(kSteps);
+    if (at == std::string::npos)
+      return name.starts_with(".ballast/") && !name.starts_with(".ballast/control");
+    return !has(folder_of(name.replace(at, kSteps.size(), "/manifests/")));
+  };
+  if (capacity == UINT64_MAX || !takes_room(key)) return true;
+  for (const auto& [name, file] : files_) bytes += name != key && takes_room(name) ? file.bytes.size() : 0;
+  return bytes <= capacity;
 }
 
 void Files::lose_power() {

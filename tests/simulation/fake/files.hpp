@@ -31,10 +31,15 @@ class Files final : public Store {
   [[nodiscard]] const Process* writer_of(const std::string& key) const { return files_.at(key).writer; }
   [[nodiscard]] bool has(const std::string& key) const { return files_.contains(key); }
   [[nodiscard]] bool is_durable(const std::string& key) const { return has(key) && files_.at(key).durable; }
+  // Whether `capacity` leaves room for the file.
+  [[nodiscard]] bool fits(const std::string& key, uint64_t bytes) const;
   // Forgets every file that is not durable.
   void lose_power();
 
   std::vector<FileObserver*> observers;
+  // For ballast, and the packs of steps that are not published: as if users deleted each step when it
+  // appears.
+  uint64_t capacity = UINT64_MAX;
   Condition down;
   Condition hung;  // No call gets any further.
   Condition full;

@@ -79,6 +79,7 @@ Result<bool> StoreWorkers::write(const std::string& key, const Buffers& contents
       next_stage(answer, [=, this] {
         if (!files_.has(temporary)) return answer(fail(Code::kUnavailable, "the temporary file is gone"));
         invariant(files_.remove(temporary).has_value(), "removing cannot fail");
+        if (!files_.fits(key, bytes.size())) return answer(fail(Code::kNoSpace, "the store is full"));
         process_.scheduler.trace("{} writes {}", process_.site.name, key);
         const bool created = files_.show(key, bytes, replace, &process_);
         next_stage(answer,

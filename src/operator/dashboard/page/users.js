@@ -5,7 +5,8 @@ import { byId, bytes, element, update } from "./elements.js";
 
 let latest = {};
 
-const isAtQuota = ({ stored_bytes, quota_bytes }) => quota_bytes !== null && stored_bytes >= quota_bytes;
+const isAtQuota = ({ stored_bytes, quota_bytes, uncounted_bytes = 0 }) =>
+  quota_bytes !== null && stored_bytes - uncounted_bytes >= quota_bytes;
 
 export const quotaAlerts = () => Object.entries(latest).filter(([, usage]) => isAtQuota(usage)).map(([name, usage]) =>
   `User ${name} has reached the quota of ${bytes(usage.quota_bytes)}, so their new steps must wait`);

@@ -1,0 +1,26 @@
+# The next step always gets in
+
+**Problem.** What lies behind a run's next step can be neither published nor deleted. If it takes all of some room, and the next step needs that room, nothing ever moves. Testers showed that for
+[the staging space](bugs/drain-shuts-out-the-straggler.md), [an uplink](bugs/uplink-shuts-out-the-straggler.md) and [a quota](bugs/unended-parts-fill-the-quota.md). Each place had an exception of its own, or none.
+
+**The rule.** The blocks that complete a run's next step always get in. [protocol.md](../docs/protocol.md#the-next-step) says how each kind of room keeps it.
+
+## Staging space
+
+| Option | Outcome |
+|---|---|
+| Keep a step's worth on each helper | Not built. A step can be larger than the space, and there may be 40 runs |
+| Let any run's next step use the room for repairs | Not built. With the store down, a burst would take the room that protects saved blocks |
+| **A narrow lane in the margin, shut while the store is down** | Chosen. A block leaves it as soon as it is stored, so a step of any size passes |
+
+The ledger says which step is next. A helper used to know that only of runs whose later packs it held itself. Each user has a lane, since one whom the store refuses would block it.
+
+## Quotas
+
+Letting in every step that is begun would make a quota mean nothing for a run of one huge step. So a step passes if a later one has bytes. Where the unfinished steps of several runs fill the quota
+between them, the run that has got furthest goes on, for as long as it would fit alone.
+
+## The simulation
+
+`--full-store` has one to three runs with a late rank each, and a store of 6 to 12 steps in which a published step takes no room. Up to three helpers drain or die once all is full. Some seeds have a quota, and in some the store
+takes no write at all for 20 s, as in [the full load that failed](scale-runs.md#the-first-try-at-the-full-load-failed). Every step must be published in the end.
