@@ -12,6 +12,7 @@ from support.writing import noise, published, save
 
 pytestmark = pytest.mark.alone
 LIMIT_S = 2
+LEASE_S = 5
 FIELDS = {"u": tidepool.Field((64, 64), "float32", 1, lossless=True)}
 
 
@@ -39,12 +40,35 @@ def test_a_resend_to_a_published_step_is_answered_while_the_store_is_slow(make_d
     assert answer == tidepool.Outcome.SAVED
 
 
-@pytest.mark.xfail(strict=True, raises=Shown,
-                   reason="the one helper that is left outside the large domain takes a copy of every block")
-def test_a_paused_helper_of_a_small_domain_adds_little_to_a_burst(make_drill):
-    """etcd is paused too, since the end of the helper's lease would cut the wait short at random."""
-    site = make_drill(8, helpers_per_domain=8).site
-    rows = noise((300, 1 << 18))
+def test_a_long_backlog_is_published_at_half_the_pace_of_a_short_one(make_drill):
+    site = make_drill(3).site
+    fields = {"u": tidepool.Field((1,), "float32", 1, lossless=True)}
+    one = noise((1,))
+
+    def time_for_100_steps(name, backlog):
+        sim = client.open(name, fields=fields)
+        for step in range(1, backlog):
+            sim.put(step, "u", 0, (0,), one)
+        sim.flush(timeout=120)
+        save(sim, 0, "u", 0, (0,), one)
+        published(site, name, 0)
+        began = time.monotonic()
+        published(site, name, 100)
+        return time.monotonic() - began
+
+    client = tidepool.connect(site.file)
+    try:
+        short = time_for_100_steps("short", 101)
+        hold_to(2 * short + 0.5, time_for_100_steps("long", 20_000))
+    finally:
+        with contextlib.suppress(tidepool.Error):
+            client.close(timeout=0.1)
+
+
+def stalls_with_a_small_domain_out(site, blocks, pauses_etcd):
+    """Of a burst in domains of 8 and 1 helpers, and of one with a further domain of 1 that is paused."""
+    rows = noise((blocks, 1 << 18))
+    fields = {"u": tidepool.Field(rows.shape, "float32", blocks, lossless=True)}
 
     def add_domain(host):
         helper = site.members[f"h{host}"] = Helper(site.dir, site.network, host, ["--domain", f"small{host}"])
@@ -56,9 +80,9 @@ def test_a_paused_helper_of_a_small_domain_adds_little_to_a_burst(make_drill):
         for helper in site.running():
             helper.shim.set(Call.WRITE | Call.SYNC, helper.dir / "records", delay_s=0.04)
         with tidepool.connect(site.file) as client:
-            sim = client.open(name, fields={"u": tidepool.Field(rows.shape, "float32", 300, lossless=True)})
+            sim = client.open(name, fields=fields)
             save(sim, 0, "u", 0, (0, 0), rows[:1])
-            with site.etcd[0].paused(), fault:
+            with site.etcd[0].paused() if pauses_etcd else contextlib.nullcontext(), fault:
                 began = time.monotonic()
                 for row in range(1, len(rows)):
                     sim.put(0, "u", row, (row, 0), rows[row:row + 1])
@@ -69,4 +93,18 @@ def test_a_paused_helper_of_a_small_domain_adds_little_to_a_burst(make_drill):
     without = stall("without", contextlib.nullcontext())
     helper = add_domain(10)
     site.await_state(helper, "active")
-    hold_to(without + LIMIT_S, stall("paused", helper.paused()))
+    return without, stall("paused", helper.paused())
+
+
+def test_a_paused_helper_of_a_small_domain_adds_at_most_its_lease_to_a_burst(make_drill):
+    """The ceiling of the next test's issue, with one fault."""
+    without, paused = stalls_with_a_small_domain_out(make_drill(8, helpers_per_domain=8).site, 200, False)
+    assert paused <= without + LEASE_S
+
+
+@pytest.mark.xfail(strict=True, raises=Shown,
+                   reason="the one helper that is left outside the large domain takes a copy of every block")
+def test_a_paused_helper_of_a_small_domain_adds_little_to_a_burst(make_drill):
+    """etcd is paused too, since the end of the helper's lease would cut the wait short at random."""
+    without, paused = stalls_with_a_small_domain_out(make_drill(8, helpers_per_domain=8).site, 300, True)
+    hold_to(without + LIMIT_S, paused)

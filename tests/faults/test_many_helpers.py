@@ -28,6 +28,21 @@ def test_a_whole_failure_domain_is_lost(make_drill):
     drill.finish(one_fault=False)
 
 
+def test_a_pool_that_was_starved_of_cpu_recovers(make_drill):
+    """Its helpers run one at a time, each for a moment in 6 s, so that their leases lapse again and again."""
+    drill = make_drill(24, helpers_per_domain=4).start_usual_load()
+    helpers = drill.site.running()
+    with drill.site.paused():
+        for helper in helpers * 3:
+            helper.signal(signal.SIGCONT)
+            time.sleep(0.005)
+            helper.signal(signal.SIGSTOP)
+            time.sleep(6 / len(helpers))
+    drill.await_progress()
+    wait_until(lambda: {helper["state"] for helper in drill.site.status()["helpers"]} == {"active"})
+    drill.finish(one_fault=False)
+
+
 def test_one_helper_after_another_restarts(drill):
     for helper in drill.site.running():
         drill.await_burst()

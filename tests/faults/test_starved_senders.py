@@ -1,5 +1,6 @@
 """Hundreds of ranks, and their uplink, have one core between them."""
 
+import collections
 import json
 import os
 import subprocess
@@ -8,7 +9,6 @@ import sys
 import pytest
 
 pytestmark = pytest.mark.alone
-PROCESSES = 6
 THREADS = 50
 
 # Each thread is a rank with a connection of its own. It prints every attempt's outcome and seconds.
@@ -69,15 +69,17 @@ def on_one_core(site, program):
 @pytest.mark.xfail(strict=True, raises=Late, reason="the rank waits for the core")
 def test_a_rank_with_a_thousandth_of_a_core_is_answered_within_two_seconds(make_drill):
     seconds = float(subprocess.check_output(on_one_core(make_drill(3).site, STARVED_RANK)))
+    assert seconds <= 30
     if seconds > 2:
         raise Late(f"{seconds:.2f} s")
 
 
-def test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds(make_drill):
-    command = on_one_core(make_drill(4).site, RANKS)
-    ranks = [subprocess.Popen([*command, *map(str, (number * THREADS, THREADS, PROCESSES * THREADS))],
+def burst_on_one_core(site, processes):
+    """Every block must be saved. Gives the slowest answer's seconds, and the number that were in doubt."""
+    command = on_one_core(site, RANKS)
+    ranks = [subprocess.Popen([*command, *map(str, (number * THREADS, THREADS, processes * THREADS))],
                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-             for number in range(PROCESSES)]
+             for number in range(processes)]
     try:
         for rank in ranks:
             rank.stdout.readline()
@@ -88,5 +90,19 @@ def test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds(make_dri
         for rank in ranks:
             rank.terminate()
             rank.communicate()
-    assert max(seconds for _, seconds in attempts) <= 2
-    assert {outcome for outcome, _ in attempts} <= {"SAVED", "BUSY"}
+    outcomes = collections.Counter(outcome for outcome, _ in attempts)
+    slowest = max(seconds for _, seconds in attempts)
+    print(f"{outcomes}, and the slowest took {slowest:.2f} s")
+    assert outcomes["SAVED"] == processes * THREADS
+    return slowest, outcomes["IN_DOUBT"]
+
+
+def test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds(make_drill):
+    slowest, in_doubt = burst_on_one_core(make_drill(4).site, 6)
+    assert slowest <= 2 and in_doubt == 0
+
+
+def test_1200_ranks_that_share_one_core_do_not_collapse(make_drill):
+    """In some runs their answers are late or in doubt, which is a known issue. These are its ceilings."""
+    slowest, in_doubt = burst_on_one_core(make_drill(4).site, 24)
+    assert slowest <= 13 and in_doubt <= 120

@@ -19,11 +19,11 @@ Seeds seeds_of(const CountedPool& pool, sim::Process& process) {
 }  // namespace
 
 struct CountedJob::Machine {
-  Machine(CountedPool& pool, const std::string& name)
+  Machine(CountedPool& pool, const std::string& name, const std::string& user)
       : site{name},
         process(pool.scheduler, site),
         to_ranks(pool.fabric, process, {}, sim::Endpoint::Reach::kLocal),
-        to_pool(pool.fabric, process, {"user"}),
+        to_pool(pool.fabric, process, {user}),
         seeds(seeds_of(pool, process)),
         uplink(process, to_ranks, to_pool, seeds) {
     pool.fabric.listen(site.name, to_ranks);
@@ -38,11 +38,11 @@ struct CountedJob::Machine {
 };
 
 struct CountedJob::Rank {
-  Rank(CountedPool& pool, Machine& machine, uint32_t its_number)
+  Rank(CountedPool& pool, Machine& machine, uint32_t its_number, const std::string& user)
       : number(its_number),
         process(machine.process),
         local(pool.fabric, process, {}, sim::Endpoint::Reach::kLocal),
-        network(pool.fabric, process, {"user"}),
+        network(pool.fabric, process, {user}),
         session(process, network,
                 {machine.seeds, Encode::kRank, SharedUplink{&local, machine.site.name, [] {}}}) {}
 
@@ -61,8 +61,9 @@ CountedJob::CountedJob(CountedPool& pool, std::string name, JobShape shape) : po
   for (uint32_t number = 0; number < shape.ranks; ++number) {
     if (number % shape.ranks_on_a_machine == 0)
       machines_.push_back(
-          std::make_unique<Machine>(pool, fmt::format("@{}-{}", declaration_.id.name, number)));
-    scope_.spawn(start(*ranks_.emplace_back(std::make_unique<Rank>(pool, *machines_.back(), number))));
+          std::make_unique<Machine>(pool, fmt::format("@{}-{}", declaration_.id.name, number), shape.user));
+    scope_.spawn(
+        start(*ranks_.emplace_back(std::make_unique<Rank>(pool, *machines_.back(), number, shape.user))));
   }
 }
 

@@ -13,6 +13,7 @@ struct JobShape {
   Duration start_spread{0};     // Its ranks start, and finish, at random in this time.
   bool mark_may_recur = false;  // As under mpirun, and not under srun.
   Duration send_gap{0};         // Between one rank's block of a step and the next rank's.
+  std::string user = "user";
 };
 
 // Each call only begins its work. The pool must not run again once a job is destroyed.

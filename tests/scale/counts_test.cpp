@@ -73,6 +73,16 @@ TEST(Counts, AHelperAsksAboutAUserAtMostTwiceInAPhaseWhateverThePoolAndItsRuns) 
   }
 }
 
+// All of these go to the one accountant.
+TEST(Counts, UsersWhoStartTogetherShareAHelpersReports) {
+  constexpr size_t kHelpers = 512;
+  std::vector<JobShape> shapes(40, {.ranks = 64, .ranks_on_a_machine = 8, .start_spread = 1s});
+  for (size_t i = 0; i < shapes.size(); ++i) shapes[i].user = fmt::format("user{}", i);
+  const CostsOfJobs costs = costs_of(kHelpers, shapes);
+  for (const Costs* phase : {&costs.launch, &costs.step, &costs.rest, &costs.finish})
+    EXPECT_LE(phase->of<ReportUsers>().requests, 0 * kHelpers);
+}
+
 TEST(Counts, MoreRanksAskNoMoreOfTheStore) {
   const CostsOfJobs small = costs_of(16, {{.ranks = 200, .start_spread = 2s}});
   const CostsOfJobs large = costs_of(16, {{.ranks = 2000, .start_spread = 2s}});

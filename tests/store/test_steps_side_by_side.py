@@ -2,6 +2,7 @@
 
 import re
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
 
 STEPS = list(range(6))
+BACKUPS_WAIT_S = 0.25
 
 
 @pytest.fixture
@@ -138,8 +140,13 @@ def test_an_empty_plugin_folder_makes_only_the_first_step_wait(make_pool, tmp_pa
     field = tidepool.Field((4,), "float32", 1, lossless=True, plugins=["profile"])
     with tidepool.connect(pool.file) as client:
         sim = client.open("jet", "r", fields={"u": field})
+        seconds = []
         for step in STEPS:
             sim.put(step, "u", 0, (0,), np.zeros(4, "float32"))
+            sim.flush(timeout=60)
+            began = time.monotonic()
+            wait_until((pool.store / f"jet/r/manifests/{step:012}").exists, 60)
+            seconds.append(time.monotonic() - began)
             result = tidepool.results(pool.store)["jet"].wait(step, timeout=60)
             assert "is not installed" in result.analysis["u"]["plugins"]["profile"]["error"]
     # A step waits only if no helper sees it through. One may leave it to another, who publishes it at once.
@@ -147,3 +154,6 @@ def test_an_empty_plugin_folder_makes_only_the_first_step_wait(make_pool, tmp_pa
                for log in pool.dir.glob("logs/h*.log")]
     assert len(put_off) == 3 and "0" in set.union(*put_off)
     assert set.intersection(*put_off) <= {"0"}
+    # Only the first member tries a step before the helper that has learnt to see it through.
+    assert sorted(map(len, put_off))[1] <= 3
+    assert min(seconds) < BACKUPS_WAIT_S, "each step has waited for a backup's turn"

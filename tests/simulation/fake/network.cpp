@@ -63,12 +63,17 @@ bool Fabric::is_stuck(LinkId link, Duration time) {
 
 void Fabric::send(LinkId link, Frame frame) {
   if (!end(link).open) return;
+  const auto request = end(link).requests.find(frame.call);
+  const bool answers =
+      frame.kind != static_cast<uint8_t>(FrameKind::kRequest) && request != end(link).requests.end();
+  const uint16_t type = answers ? request->second.type : frame.type;
   observe(link, frame);
   if (!frame.payload.empty()) frame.payload = {join(frame.payload)};
   Packet packet{Packet::Kind::kFrame, std::move(frame)};
   if (is_local(link)) return launch(link, std::move(packet));
   Random& random = scheduler_.random;
   for (const Storm& storm : storms_) {
+    if (!storm.only.empty() && !storm.only.contains(type)) continue;
     const bool delayed = random.chance(storm.delays);
     if (delayed || random.chance(storm.repeats)) {
       scheduler_.after(random.around(1ms, storm.longest_delay),

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "common/env/network.hpp"
 #include "fake/process.hpp"
@@ -17,6 +18,7 @@ struct Storm {
   double delays = 0;
   double resets = 0;
   Duration longest_delay = 1s;
+  std::set<uint16_t> only;  // The requests that it strikes, with their answers. All if it is empty.
 };
 
 class Fabric {
