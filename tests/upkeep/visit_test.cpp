@@ -184,6 +184,26 @@ TEST(Visit, NoticesARestoreAfterWhichTheRunHasGoneOn) {
   EXPECT_EQ(sight_of(run_in(store, kJet)).first.size(), 8);
 }
 
+TEST(Visit, LeavesNoGapInWindowsThatWereRestored) {
+  for (const bool drops : {false, true}) {
+    InterruptedStore store;
+    InterruptedStore backup;
+    const FieldSpec field{.name = "u", .shape = {2, 3, 4}, .over_time = {{2}, drops}};
+    testing::RunWriter writer(store, {.id = kJet, .fields = {field}});
+    for (StepIndex step = 0; step < 5; ++step) {
+      writer.publish(step, int64_t{2} << step);
+      ASSERT_EQ(catch_up(store), "");
+      if (step == 1) backup = store;
+    }
+    store.move_folder("jet.over2", "newer");
+    std::erase_if(backup.files, [](const auto& file) { return !file.first.starts_with("jet.over2/"); });
+    store.files.merge(backup.files);
+    writer.close();
+    EXPECT_EQ(catch_up(store), "");
+    EXPECT_EQ(means_in(store), (drops ? std::vector<float>{21, 224} : kMeans));
+  }
+}
+
 TEST(Visit, FollowsARuleThatRelease030HasSetLast) {
   InterruptedStore store = with_three_steps({}, {});
   for (const RunRule& rule : {RunRule{{}, 1}, RunRule{{.keep_last = 1}, 2}})

@@ -258,16 +258,24 @@ Result<bool> Series::settle_if_published(uint64_t window) {
   return has != false ? has : fail(of_another_copy(target_->id()));
 }
 
-// A run that has got an earlier name back may have had windows under another meanwhile.
-Result<WindowPlan> Series::plan(StepIndex end) const {
+// The target may lack windows that have receipts. If it was restored from an older copy, they are computed
+// again. But a run that has got an earlier name back has had them under another.
+Result<WindowPlan> Series::plan(StepIndex end) {
   const WindowName name{source_.id(), progress_.next * length_, target_->id(), progress_.next - first_};
+  Store& target = target_->store();
   const Result<StepIndex> before =
-      homes_.size() > 1 ? count_published(target_->store(), name.target) : name.index;
+      (name.index == 0 ? true : has_file(target, layout::manifest(name.target, name.index - 1)))
+          .and_then(
+              [&](bool follows) { return follows ? name.index : count_published(target, name.target); });
   if (!before) return fail(before.error());
-  if (*before < name.index) {
+  if (*before < name.index && homes_.size() > 1) {
     return fail(Code::kConflict,
                 "{} lacks the windows that the run got under another name. Give it that name again",
                 to_string(name.target));
+  }
+  if (*before < name.index) {
+    const StepIndex first = (first_ + refilled_.emplace(*before)) * length_;
+    return plan_window(source_, {name.source, first, name.target, *before}, first + length_, length_);
   }
   return plan_window(source_, name, end, length_).and_then([&](WindowPlan&& plan) {
     return note_begun(source_.store(), length_, progress_.next, {name.source, name.target, name.index})
@@ -276,6 +284,9 @@ Result<WindowPlan> Series::plan(StepIndex end) const {
 }
 
 Result<std::optional<WindowPlan>> Series::plan_next(StepIndex published, bool are_all) {
+  if (const std::optional<StepIndex> index = std::exchange(refilled_, std::nullopt)) {
+    if (const auto settled = settle_window(store_, *target_, *index); !settled) return fail(settled.error());
+  }
   for (;;) {
     const StepIndex first = progress_.next * length_;
     if (first + (are_all ? 1 : length_) > published) return std::nullopt;

@@ -1,0 +1,14 @@
+# Windows that were restored got a gap
+
+**Found by** the tester of upgrades and restores.
+
+**How it showed.** The folder of `NAME.overN` was replaced by an older copy while its source went on. Later windows were published beyond the
+gap, so none could be listed, and `status` had no alert.
+
+**Cause.** The source's receipts were taken to show what the other folder has.
+
+**Fix.** A window is planned only if the one before it is there. Those that are missing are computed again first, from the steps that are left.
+
+**Test.** `Visit.LeavesNoGapInWindowsThatWereRestored`.
+
+**Cost.** One more read for each window.
