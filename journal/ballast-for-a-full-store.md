@@ -53,7 +53,7 @@ No order avoids that in a store that takes no write at all.
 
 ## Where it ends
 
-- The next steps of all runs share one ballast. A store that cannot hold them together can fill with parts of each.
+- A store that cannot hold the next steps of all runs together can fill with parts of each. [A later entry](next-step-gets-in.md#what-is-left) has what was done about this list.
 - A step that needs over three quarters of the free room may not fit.
 - While a run's next step is complete and no write has failed, later packs need no ballast. If they fill the store before that step is stored, and nothing is published, it must be enlarged. Ballast there would make each slow store slower.
 - A neighbour on the file system that takes every free byte can use up the eight small pieces, one for each control file.

@@ -24,3 +24,15 @@ between them, the run that has got furthest goes on, for as long as it would fit
 
 `--full-store` has one to three runs with a late rank each, and a store of 6 to 12 steps in which a published step takes no room. Up to three helpers drain or die once all is full. Some seeds have a quota, and in some the store
 takes no write at all for 20 s, as in [the full load that failed](scale-runs.md#the-first-try-at-the-full-load-failed). Every step must be published in the end.
+
+With one failure borne, 200 seeds passed, also those with the outage. So the staging space that filled at the full load empties once the store takes writes, at this scale. That was not repeated on machines.
+
+## What is left
+
+With two failures, 7 of 200 seeds stuck, in stores of two to four steps for each run. In the traces that were read, the lane worked and the store was full of unpublished packs. One had filled with the steps just after the next, which needed no ballast.
+So while room is scarce, every later step now needs it, and each run adds its own. That ended the seeds in which no step was published, but 7 still stuck later (`simulate --full-store --failures 2 --seeds 200`).
+Ballast follows what lies ahead, and the next steps of three runs, with the copies that retries leave, probably need more than that.
+
+In general no rule for writing can help. Two runs each send half a step, which must be stored to free the staging space. Only their other halves show that the two do not fit together, since compressed sizes are not known before.
+By then the only way out is to take a stored pack back, and [that is unsafe](ballast-for-a-full-store.md#options). Storing only one run's incomplete step at a time would make every run wait for another's dead rank.
+`test_runs_whose_next_steps_fit_only_one_at_a_time_take_turns` shows it. Closing and deleting one of the runs frees the other.

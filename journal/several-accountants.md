@@ -18,10 +18,12 @@
 
 A first version asked all of them about every user after 150 ms. That took 50 requests where the test of counts allows 32, since a first answer waits for the store. For a user with no quota, the others are now asked only after 650 ms, or after an answer that is not fresh.
 
+With five helpers, the oldest paused, and 15 of 16 MiB of a quota sent, the longest send took 1.20 s before and 0.16 s after (one run each).
+
 **A new accountant.** A shrink can take all of them. Taking over the highest figure that any helper has heard would never let it fall again, since accountants would feed each other through the helpers.
 So reports carry the bytes that each helper has yet to pack, which with the store's give a floor that needs no history. What a helper has heard is taken over only if it rests on a look at the store that is two seconds newer than the accountant's own.
 That covers the second before all have reported, and an accountant that begins in an outage.
 
-The oldest helper also reports on the owner of each open run, sending or not. So a quota is known before an outage begins (`test_a_quota_holds_on_new_helpers_while_the_store_is_down`).
+The oldest helper also reports on the owner of each open run, sending or not. So a quota is known before an outage begins (`test_a_quota_that_was_set_between_bursts_holds_while_the_store_is_down`).
 
 **Cost.** For a user with a quota, f + 1 times the reports and listings, for as long as they have a run open. The reports and answers have new fields.

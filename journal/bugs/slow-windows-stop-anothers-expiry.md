@@ -9,6 +9,9 @@ longer shows it.
 **Cause.** By reading: `helper/upkeep/dean.cpp` allows four visits for each helper, with no share for a user, and a visit lasts until its
 window is done.
 
-**Not fixed.** No fix has been tried.
+**Fix.** A visit that begins a window tells the dean, and no longer counts among the four. A helper spreads at most four windows of one user, and a further visit only expires steps.
+Shares had the same fault: whoever asked most often got a helper's one turn. Each user may now have one share waiting there.
 
-**Test.** None: it now takes dense windows that need minutes.
+**Test.** `tests/upkeep/test_turns_of_users.py`. Without the fix, 51 of one user's 60 slow windows began before the other's step expired.
+
+**Cost.** A run whose window must wait is visited, and its window planned, four times a second. The request for a share names its owner.

@@ -94,10 +94,11 @@ def test_a_straggler_passes_blocks_that_a_quota_keeps_in_its_uplink(make_pool, c
     pool = make_pool()
     pool.run("quota", "ann", "--store", "8MB")
     token = pool.token("ann")
-    fast, straggler = (Noise(connect(token, "shared"), 2, 2 * MIB) for _ in range(2))
+    fast, straggler = (Noise(connect(token, "shared", buffer_bytes=256 * MIB), 2, 2 * MIB) for _ in range(2))
     refused = fill_quota(fast)
     if hog == "jet":
-        fast.put(refused)
+        for step in range(refused, refused + 100):
+            fast.put(step)
     else:
         Noise(connect(token, "shared"), 1, 100 * MIB, hog).put(0)
     time.sleep(3)

@@ -138,10 +138,10 @@ def test_unfinished_steps_of_several_runs_do_not_fill_a_quota_for_good(make_pool
     wait_until(lambda: steps_of(pool), 15, "the step that had got furthest")
 
 
-def test_a_quota_holds_on_new_helpers_while_the_store_is_down(make_pool, connect, tmp_path):
+def test_a_quota_that_was_set_between_bursts_holds_while_the_store_is_down(make_pool, connect, tmp_path):
     pool = make_pool(6)
     run = Noise(connect(pool.token("ann")), 1, 256 * KIB)
-    time.sleep(4)  # Helpers stop asking about a user who sends nothing.
+    time.sleep(10)  # Helpers stop asking about a user who sends nothing.
     pool.run("quota", "ann", "--store", 4 * MIB)
     time.sleep(3)
     pool.store.rename(tmp_path / "away")
@@ -161,3 +161,10 @@ def test_one_user_s_declarations_take_only_a_share_of_etcd(make_pool, connect):
             ann.open("wide", f"r{opened}", fields=wide)
     assert opened >= 40
     connect(pool.token("bo")).open("other", fields=wide)
+
+
+def test_a_second_accountant_has_the_count_before_the_first_fails(make_pool, connect):
+    pool = make_pool(5)
+    pool.run("quota", "ann", "--store", "2MB")
+    fill_quota(Noise(connect(pool.token("ann")), 1, 256 * KIB))
+    assert sum("keeping the account of 'ann'" in log.read_text() for log in pool.dir.glob("logs/h*.log")) >= 2

@@ -63,9 +63,10 @@ class Node {
   // Calls a helper on its control link, and tags the answer with `from`.
   template <class Request>
   void ask(const Address& address, const Request& request, Duration patience,
-           const Inbox<Answer<typename Request::Reply>>& answers, size_t from = 0) {
+           const Inbox<Answer<typename Request::Reply>>& answers, size_t from = 0,
+           std::function<void(uint64_t)> on_progress = {}) {
     const LinkId link = peers.link(address);
-    rpc.call(link, request, {.patience = patience},
+    rpc.call(link, request, {.patience = patience, .on_progress = std::move(on_progress)},
              [this, link, patience, answers, from](Result<typename Request::Reply> result) {
                if (!result && result.error().code == Code::kTimeout) peers.reset_if_dead(link, patience);
                answers.push({from, std::move(result)});

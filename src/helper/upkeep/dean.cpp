@@ -102,7 +102,8 @@ Task<bool> Dean::read_notes() {
 Task<> Dean::hand_out() {
   for (;;) {
     const size_t most = std::min(kVisitsForAHelper * node_.directory.ring().size(), kMostVisits);
-    const Instant due = is_dean() && rota_.under_way() < most ? rota_.next_due() : Instant::max();
+    const Instant due =
+        is_dean() && rota_.under_way() < most + at_windows_.size() ? rota_.next_due() : Instant::max();
     if (due <= node_.loop.now()) {
       scope_.spawn(send(rota_.take()));
     } else {
@@ -124,8 +125,13 @@ Task<> Dean::send(Rota::Assignment assignment) {
   const auto chosen = order.begin() + static_cast<ptrdiff_t>(assignment.failures % order.size());
   std::ranges::nth_element(order, chosen, std::greater(), score);
   const Inbox<Answer<VisitReport>> answers(node_.loop);
-  node_.ask((*chosen)->identity.address, VisitRun{assignment.note, assignment.run}, kPatience, answers);
+  const auto on_progress = [this, note = assignment.note](uint64_t progress) {
+    if (progress == VisitRun::kAwaitsShares && at_windows_.insert(note).second) changed_.ring();
+  };
+  node_.ask((*chosen)->identity.address, VisitRun{assignment.note, assignment.run}, kPatience, answers, 0,
+            on_progress);
   const Answer<VisitReport> answer = co_await answers;
+  at_windows_.erase(assignment.note);
   is_unheard_ = !answer.result;
   rota_.give_back(
       assignment.note,

@@ -34,6 +34,7 @@ class Dean {
 
   Node& node_;
   Rota rota_;
+  std::set<std::string> at_windows_;  // Visits that may take any time, and so leave their turns to others.
   Instant next_listing_;
   Duration between_listings_{0};
   Instant store_works_until_;

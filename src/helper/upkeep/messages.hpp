@@ -22,6 +22,7 @@ struct AskDean {
 
 struct VisitRun {
   static constexpr uint16_t kType = 121;
+  static constexpr uint64_t kAwaitsShares = 1;  // As its progress: it has begun a window.
   using Reply = VisitReport;
   std::string note;
   std::optional<RunId> run;
@@ -43,7 +44,8 @@ struct ComputeShare {
     MSGPACK_DEFINE(result, problem)
   };
   Share share;
-  MSGPACK_DEFINE(share)
+  std::string owner;
+  MSGPACK_DEFINE(share, owner)
 };
 
 }  // namespace tp::upkeep

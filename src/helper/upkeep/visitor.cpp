@@ -13,6 +13,7 @@ constexpr Duration kLongestVisit = 5s;  // It begins no window after that, so th
 constexpr Duration kFirstPause = 10ms;
 constexpr Duration kLongestPause = 1s;
 constexpr size_t kMostSharesAtOnce = 128;
+constexpr size_t kMostWindowsOfAnOwner = 4;
 constexpr int kMostProblems = 3;  // One helper's store may be at fault.
 constexpr int kMostSilences = 20;
 
@@ -41,7 +42,8 @@ Visitor::Visitor(Node& node, UserMeter& users) : node_(node), users_(users) {
     scope_.spawn(visit(std::move(request), caller));
   });
   node_.rpc.serve<ComputeShare>(Access::kPoolKey, [this](ComputeShare request, const Caller& caller) {
-    if (is_computing_ || node_.draining()) return caller.reply(ComputeShare::Reply());
+    if (node_.draining() || std::ranges::count(shares_, request.owner, &QueuedShare::owner) > 0)
+      return caller.reply(ComputeShare::Reply());
     scope_.spawn(compute(std::move(request), caller));
   });
 }
@@ -60,9 +62,12 @@ Task<> Visitor::visit(VisitRun request, Caller caller) {
     return visit->next_window();
   };
   const WindowPlan* plan = co_await job.run(begin);
-  while (plan != nullptr) {
+  while (plan != nullptr && windows_[plan->owner] < kMostWindowsOfAnOwner) {
+    caller.report_progress(VisitRun::kAwaitsShares);
     const auto result = std::make_shared<Result<WindowResult>>();
+    ++windows_[plan->owner];
     *result = co_await spread(*plan);
+    --windows_[plan->owner];
     const auto go_on = [visit, result, now = clock_.now(),
                         has_time = node_.loop.now() < began + kLongestVisit] {
       visit->publish(std::move(*result), now);
@@ -71,7 +76,8 @@ Task<> Visitor::visit(VisitRun request, Caller caller) {
     plan = co_await job.run(go_on);
   }
   const auto end = [visit, now = clock_.now()] { return visit->end(now); };
-  const VisitReport report = co_await job.run(end);
+  VisitReport report = co_await job.run(end);
+  report.has_moved |= plan != nullptr;  // So that it comes again for that window.
   visiting_.erase(request.note);
   log(report);
   caller.reply(report);
@@ -98,7 +104,7 @@ Task<Result<WindowResult>> Visitor::spread(const WindowPlan& plan) {
   const auto work = [&](size_t number) {
     Share share = share_of(plan, number);
     share.window.leaves_free = users_.allowances().leaves_free(plan.owner).value_or(UINT64_MAX) / 4 * 3;
-    return place({std::move(share)}, spread);
+    return place({std::move(share), plan.owner}, spread);
   };
   const size_t at_once = std::clamp<size_t>(node_.directory.ring().size(), 1, kMostSharesAtOnce);
   co_await side_by_side(node_.loop, plan.shares.size(), at_once, work);
@@ -126,13 +132,20 @@ Task<> Visitor::place(ComputeShare request, Spread& spread) {
 }
 
 Task<> Visitor::compute(ComputeShare request, Caller caller) {
-  is_computing_ = true;
   Job job(node_, caller);
+  const auto place = shares_.insert(shares_.end(), {request.owner, &job});
+  while (place != shares_.begin() && !shares_.front().job->hangs() && !node_.draining())
+    co_await share_ended_.until(node_.loop.now() + kLongestPause);
+  if (place != shares_.begin()) {
+    shares_.erase(place);
+    co_return caller.reply(ComputeShare::Reply());
+  }
   const auto work = [&store = job.store(), share = std::make_shared<Share>(std::move(request.share))] {
     return compute_share(store, *share);
   };
   Result<WindowResult> result = co_await job.run(work);
-  is_computing_ = false;
+  shares_.erase(place);
+  share_ended_.notify();
   if (result) node_.count("window_shares_computed");
   caller.reply(result ? ComputeShare::Reply{std::move(*result)}
                       : ComputeShare::Reply{.problem = result.error().message});

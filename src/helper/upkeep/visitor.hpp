@@ -17,6 +17,10 @@ class Visitor {
 
  private:
   struct Spread;
+  struct QueuedShare {
+    std::string owner;
+    const Job* job = nullptr;
+  };
 
   Task<> visit(VisitRun request, Caller caller);
   Task<Result<WindowResult>> spread(const WindowPlan& plan);
@@ -29,7 +33,10 @@ class Visitor {
   PoolClock clock_{node_};
   std::map<std::string, const Job*> visiting_;   // By note.
   std::map<std::string, std::string> problems_;  // The last that was logged of each run.
-  bool is_computing_ = false;                    // One share at a time bounds its memory, and its cores.
+  std::map<std::string, size_t> windows_;        // How many it spreads for each owner.
+  // Only the first is computed, which bounds its memory and its cores. An owner has one, so they take turns.
+  std::list<QueuedShare> shares_;
+  Signal share_ended_{node_.loop};
   Scope scope_;
 };
 
