@@ -97,6 +97,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Checking bytes on their way to the store](checked-writes.md)
 - [Running out of space](running-out-of-space.md)
 - [Ballast for a full store](ballast-for-a-full-store.md)
+- [The next step always gets in](next-step-gets-in.md)
 
 ## Compression
 
@@ -138,6 +139,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Revoking one token](revoking-a-token.md)
 - [Usage and quotas](usage-and-quotas.md)
 - [Room and time for other users](room-for-other-users.md)
+- [Several accountants](several-accountants.md)
 
 ## Testing
 
