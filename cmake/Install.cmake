@@ -42,6 +42,8 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Elastic in-transit staging for simulation
 set(CPACK_PACKAGE_DESCRIPTION "Simulations push blocks of fields into a pool of helpers, which compress,
 analyse and publish each timestep. This package has the tidepool program
 and the libraries for C, C++, Fortran and Python.")
+set(CPACK_PRE_BUILD_SCRIPTS ${PROJECT_SOURCE_DIR}/packaging/modes.cmake)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)

@@ -47,8 +47,12 @@ elif [ "$missing" -lt 0 ] && [ ${#queued[@]} -gt 0 ]; then
   scancel --state=PENDING "${queued[@]:0:-missing}"
 fi
 
-leaving=()
-for job in $(jobs_of "$@"); do
-  if [ -n "${started[$job]:-}" ]; then leaving+=("$job"); else echo "$job is not a helper's job here, so it is not drained" >&2; fi
+# Other jobs go in place of the named helpers that are none of ours.
+mapfile -t spare < <(printf '%s' "${TIDEPOOL_SPARE_HELPERS:-}")
+declare -A leaving=()
+for job in $(jobs_of "$@" "${spare[@]}"); do
+  [ ${#leaving[@]} -lt $# ] || break
+  if [ -n "${started[$job]:-}" ]; then leaving[$job]=1; else echo "$job is not a helper's job here, so it is not drained" >&2; fi
 done
-if [ ${#leaving[@]} -gt 0 ]; then scancel --batch --signal=TERM "${leaving[@]}"; fi
+if [ ${#leaving[@]} -gt 0 ]; then scancel --batch --signal=TERM "${!leaving[@]}"; fi
+if [ ${#leaving[@]} -lt $# ]; then echo "only ${#leaving[@]} of $# helpers are drained, since no more are jobs" >&2; fi

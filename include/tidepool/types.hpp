@@ -197,6 +197,13 @@ struct PerAxis : std::array<T, TIDEPOOL_MAX_AXES> {
   requires(kSize <= TIDEPOOL_MAX_AXES) PerAxis(const std::array<T, kSize>& values) : PerAxis() {
     std::ranges::copy(values, this->begin());
   }
+
+  // For double braces, as std::array takes them. {{"lat", "lon"}} would otherwise be one string.
+  struct Inner {
+    Inner(T a, T b, T c = {}, T d = {}, T e = {}) : values{a, b, c, d, e} {}
+    std::array<T, TIDEPOOL_MAX_AXES> values;
+  };
+  PerAxis(std::initializer_list<Inner> inner) : PerAxis(inner.begin()->values) {}
 };
 
 // See tidepool_field. Set exactly one of the three errors, or `lossless`. Integers need none.

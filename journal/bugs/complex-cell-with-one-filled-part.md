@@ -6,4 +6,6 @@
 
 **Cause.** A cell counts as filled if any component is, and netCDF masks each part by itself.
 
-**Not fixed.** It has no test yet.
+**Fix.** Statistics, netCDF and VTK take a value for no data only if both parts have the mark. In netCDF the parts then have netCDF's own fill value.
+
+**Test.** `test_a_complex_value_lacks_data_only_if_both_parts_do`.

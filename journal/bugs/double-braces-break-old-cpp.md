@@ -7,6 +7,6 @@ and so aborts or reads stray memory. Both worked with release 0.2.0.
 
 **Cause.** `PerAxis` (`include/tidepool/types.hpp`) is no aggregate, so the inner braces go to its first parameter.
 
-**Not fixed.** No fix has been tried.
+**Fix.** `PerAxis` has a constructor for an inner list of two or more values, which C++ prefers to the one that made a string of two pointers.
 
-**Test.** `test_cpp_takes_origin_spacing_and_axes_in_double_braces` in `tests/open_bugs/test_setting_up.py` is expected to fail.
+**Test.** `test_cpp_takes_origin_spacing_and_axes_in_double_braces`.

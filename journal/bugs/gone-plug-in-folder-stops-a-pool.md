@@ -8,6 +8,6 @@ helpers' folders, and the option cannot be unset.
 **Cause.** By reading: `helper` requires that `--plugin-dir` exists, and `up` quotes only the last line of its log
 (`operator/local/local_helpers.cpp`).
 
-**Not fixed.** No fix has been tried.
+**Fix.** A helper starts without the folder, and says so. `up --plugin-dir` still refuses one that is absent.
 
-**Test.** `test_up_starts_without_a_plugin_folder_that_has_gone_or_names_it` in `tests/open_bugs/test_setting_up.py` is expected to fail.
+**Test.** `test_up_starts_without_a_plugin_folder_that_has_gone`.

@@ -7,6 +7,6 @@ read.
 
 **Cause.** By reading: `read_pool_file` (`common/pool/pool_file.cpp`) resolves a relative store against the link's folder.
 
-**Not fixed.** No fix has been tried.
+**Fix.** Relative paths count from the folder of the file that the link leads to.
 
-**Test.** `test_a_token_that_is_issued_through_a_link_names_the_pools_store` in `tests/open_bugs/test_setting_up.py` is expected to fail.
+**Test.** `test_a_token_that_is_issued_through_a_link_names_the_pools_store`.

@@ -7,6 +7,6 @@ Python package, if the checkout has that umask too.
 
 **Cause.** `cmake/Install.cmake` uses the sources' permissions, and sets no default ones for folders.
 
-**Not fixed.** No fix has been tried.
+**Fix.** CPack sets the modes of the whole tree before it packs it. `CMAKE_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS` did not help, since the umask applies to it too.
 
-**Test.** `test_a_package_that_was_built_with_a_strict_umask_is_for_all_users` in `tests/open_bugs/test_accounts.py` is expected to fail.
+**Test.** `test_a_package_that_was_built_with_a_strict_umask_is_for_all_users`.

@@ -7,6 +7,6 @@ read its votes.
 
 **Cause.** `append_votes` (`operator/migrate/old_journal.cpp`) makes its segment as the caller, and not as the folder's owner.
 
-**Not fixed.** No fix has been tried.
+**Fix.** When root has migrated, what it owns in each folder goes to that folder's owner. So migrating again also mends an earlier one.
 
-**Test.** `test_what_root_migrates_stays_with_the_helpers_account` in `tests/open_bugs/test_accounts.py` is expected to fail.
+**Test.** `test_what_root_migrates_stays_with_the_helpers_account`.

@@ -7,7 +7,8 @@ each access list without the owner. They are denied until the next `share` or ne
 
 **Cause.** By reading: `admit_readers` (`common/store/owners.cpp`) takes a failed look-up for an account that does not exist.
 
-**Not fixed.** No fix has been tried.
+**Fix.** If a look-up fails, a list that is in place stays, and `share` fails. A new simulation still opens.
 
-**Test.** `test_showing_the_readers_while_accounts_cannot_be_looked_up_shuts_nobody_out` in `tests/open_bugs/test_accounts.py` is expected
-to fail.
+**Test.** `test_showing_the_readers_while_accounts_cannot_be_looked_up_shuts_nobody_out`.
+
+**Cost.** A reader who is removed in such an outage can read until the command is repeated.

@@ -8,7 +8,6 @@ again and again. The jobs keep their nodes until their time limit.
 **Cause.** `operator/scaling/hook.cpp` chooses among all helpers that are not seeds. The Slurm hook passes over those that are no jobs, and
 drains no job in their place. The hook's arguments confirm it.
 
-**Not fixed.** No fix has been tried.
+**Fix.** The hook gets all helpers that may go in `TIDEPOOL_SPARE_HELPERS`, and drains jobs among them in place of those that it cannot. Any part of that list leaves the seeds and enough domains.
 
-**Test.** `test_a_pool_of_lasting_helpers_and_slurm_jobs_shrinks_to_its_maximum` in `tests/open_bugs/test_setting_up.py` is expected to
-fail.
+**Test.** `test_a_pool_of_lasting_helpers_and_slurm_jobs_shrinks_to_its_maximum`.

@@ -8,7 +8,8 @@ and the helper is killed undrained.
 **Cause.** The unit has `After=etcd.service`, and of two ordered units systemd ends a stop before it begins a start. The drain in turn waits
 for etcd. `systemctl list-jobs` confirmed it.
 
-**Not fixed.** No fix has been tried.
+**Fix.** The helper's unit is ordered after `tidepool-etcd.target`, and that after etcd. At shutdown all three stop, in that order. Otherwise the target has no job, so nothing waits.
 
-**Test.** `test_etcd_can_be_started_while_a_helpers_unit_is_stopping` in `tests/open_bugs/test_setting_up.py` is expected to fail. It runs
-no systemd: it reads the unit's order, and applies it to a real helper and etcd.
+**Test.** `test_etcd_can_be_started_while_a_helpers_unit_is_stopping`, `test_helpers_are_still_ordered_after_etcd`. The tester's case passed under a real systemd.
+
+**Cost.** One `systemctl stop` of both no longer stops the helpers first.

@@ -7,6 +7,6 @@
 **Cause.** `absolute_store` (`common/pool/pool_file.cpp`) takes any text without `://` for a path, and a new store is made with all its
 parents.
 
-**Not fixed.** No fix has been tried.
+**Fix.** A store or shard that begins with `~` is refused. Expanding it would give each account that reads the pool file another store.
 
-**Test.** `test_a_store_under_a_tilde_is_in_the_home_folder_or_refused` in `tests/open_bugs/test_setting_up.py` is expected to fail.
+**Test.** `test_a_store_under_a_tilde_is_in_the_home_folder_or_refused`.

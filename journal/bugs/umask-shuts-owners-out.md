@@ -8,6 +8,8 @@
 **Cause.** Only a simulation's folder gets a default access list (`common/store/posix_access.cpp`). The store's own files keep the caller's
 umask.
 
-**Not fixed.** No fix has been tried.
+**Fix.** The store's own files and folders, but for `.removed`, are made readable by all who can enter the store.
 
-**Test.** `test_an_owner_reads_shards_that_were_made_with_a_strict_umask` in `tests/open_bugs/test_accounts.py` is expected to fail.
+**Test.** `test_an_owner_reads_shards_that_were_made_with_a_strict_umask`.
+
+**Cost.** Files that were made closed before stay so until `chmod`.

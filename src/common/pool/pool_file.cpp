@@ -88,7 +88,9 @@ Result<PoolFile> interpret(const toml::table& table, const fs::path& base) {
   top.allow_only({"seeds", "store", "user", "serial", "key", "failures", "etcd"});
   PoolFile pool;
   pool.seeds = top.list("seeds");
-  pool.store = absolute_store(top.text("store"), base);
+  const Result<std::string> store = absolute_store(top.text("store"), base);
+  if (!store) return fail(store.error());
+  pool.store = *store;
   pool.credentials.user = top.text("user");
   pool.credentials.serial = top.count("serial", UINT32_MAX);
   pool.failures = top.count("failures", kMostFailures);
@@ -175,18 +177,23 @@ fs::path pool_file_path(const fs::path& path) {
   return fs::is_directory(path, ignored) ? path / "pool.toml" : path;
 }
 
-std::string absolute_store(const std::string& location, const fs::path& base) {
-  const auto resolve_folder = [&](const std::string& place) {
-    return place.find("://") == std::string::npos ? resolve(place, base) : place;
-  };
-  constexpr std::string_view kShards = "shards://";
-  if (location.starts_with(kShards)) {
-    std::vector<std::string> shards;
-    for (const std::string_view shard : split_list(std::string_view(location).substr(kShards.size()), '|'))
-      shards.push_back(resolve_folder(std::string(shard)));
-    return fmt::format("{}{}", kShards, fmt::join(shards, "|"));
+Result<std::string> absolute_store(const std::string& location, const fs::path& base) {
+  const std::string_view scheme = location.starts_with("shards://") ? "shards://" : "";
+  std::vector<std::string> places;
+  if (scheme.empty()) {
+    places.push_back(location);
+  } else {
+    for (const std::string_view shard : split_list(std::string_view(location).substr(scheme.size()), '|'))
+      places.emplace_back(shard);
   }
-  return resolve_folder(location);
+  for (std::string& place : places) {
+    if (place.starts_with('~'))
+      return fail(Code::kInvalid,
+                  "the store \"{}\" begins with ~, which differs between accounts: give its full path",
+                  place);
+    if (place.find("://") == std::string::npos) place = resolve(place, base);
+  }
+  return fmt::format("{}{}", scheme, fmt::join(places, "|"));
 }
 
 Result<> check_address(const Address& address) {
@@ -199,7 +206,7 @@ Result<PoolFile> read_pool_file(const fs::path& path) {
   const fs::path file = pool_file_path(path);
   const Result<toml::table> table = parse(file);
   if (!table) return fail(table.error());
-  Result<PoolFile> pool = interpret(*table, file.parent_path());
+  Result<PoolFile> pool = interpret(*table, target_of(file).parent_path());
   if (!pool) return fail(Code::kInvalid, "{}: {}", file.string(), pool.error().message);
   return pool;
 }

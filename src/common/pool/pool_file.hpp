@@ -40,8 +40,9 @@ Result<> replace_etcd_endpoints(const std::filesystem::path& path, const std::ve
 // The file that read_pool_file(path) reads.
 std::filesystem::path pool_file_path(const std::filesystem::path& path);
 
-// A store's location with each relative folder resolved against `base`. A URL stays as it is.
-std::string absolute_store(const std::string& location, const std::filesystem::path& base);
+// A store's location with each relative folder resolved against `base`. A URL stays as it is. kInvalid for
+// one that begins with ~.
+Result<std::string> absolute_store(const std::string& location, const std::filesystem::path& base);
 
 // kInvalid unless `address` is "host:port", or "[v6 address]:port", with a port from 1 to 65535.
 Result<> check_address(const Address& address);

@@ -33,7 +33,11 @@ SystemResult<Descriptor> open_or_make(const Descriptor& root, const Place& place
     const SystemResult<mode_t> mode = base == &root ? mode_for_folder(root, folder) : ACCESSPERMS;
     if (!mode) return tl::unexpected(mode.error());
     folder.push_back('/');
-    if (::mkdirat(base->number(), folder.c_str(), *mode) < 0 && errno != EEXIST) return last_error();
+    const bool is_new = ::mkdirat(base->number(), folder.c_str(), *mode) == 0;
+    if (!is_new && errno != EEXIST) return last_error();
+    const mode_t least = is_new && base == &root ? least_mode_of(folder, true) : 0;
+    if (least == 0) continue;
+    if (const auto made = open_folder(root, folder)) widen_mode(*made, least);
   }
   return open_folder(*base, path);
 }

@@ -66,16 +66,25 @@ Result<> admit_on(const FolderShard& shard, const std::string& folder, const Adm
   return keep();
 }
 
+bool has_its_readers(const std::string& folder, const FolderShard& shard) {
+  return shard.is_marked && admits_anyone(shard.root, folder) && identity_of(shard.root, folder + "/.keep");
+}
+
 Result<ShutOut> admit_readers(const FolderShards& shards, const std::string& name, const std::string& owner,
                               const std::set<std::string>& readers) {
   Admitted admitted;
   ShutOut shut_out;
+  Result<> known;
   const auto note = [&](std::string_view who, const Result<>& added) {
+    if (!added && added.error().code != Code::kNotFound) known = added;
     if (!added)
       shut_out.insert(fmt::format("{} of '{}' cannot read it: {}", who, name, added.error().message));
   };
   note("The owner", add_user_account(owner, admitted));
   for (const std::string& reader : readers) note("A reader", add_account(reader, admitted));
+  // A new simulation need not wait for the accounts, but nobody may lose access because a look-up failed.
+  if (!known && std::ranges::any_of(shards, std::bind_front(has_its_readers, layout::name_folder(name))))
+    return fail(known.error());
   for (const FolderShard& shard : shards) {
     if (const Result<> done = admit_on(shard, layout::name_folder(name), admitted, shut_out); !done)
       return fail(done.error());
@@ -102,10 +111,9 @@ Result<ShutOut> follow_owner(Store& store, const std::string& name, const std::s
   Result<FolderShards> shards = folder_shards(store, folder);
   if (!shards) return fail(shards.error());
   if (owner.empty()) return make_common(*shards, name);
-  const auto is_private = [&](const FolderShard& shard) {
-    return shard.is_marked && admits_anyone(shard.root, folder) && identity_of(shard.root, folder + "/.keep");
-  };
-  return std::ranges::all_of(*shards, is_private) ? ShutOut() : make_private(store, name, owner);
+  return std::ranges::all_of(*shards, std::bind_front(has_its_readers, folder))
+             ? ShutOut()
+             : make_private(store, name, owner);
 }
 
 // What must hold before `user` may be written as the owner.

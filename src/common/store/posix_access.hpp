@@ -23,6 +23,11 @@ inline std::string private_mark(const std::string& folder) {
   return fmt::format("{}/{}", kPrivateMarks, folder);
 }
 
+// The store's own files, such as its marker and users' quotas, are for all who can enter it.
+inline mode_t least_mode_of(const std::string& key, bool is_folder = false) {
+  return !key.starts_with('.') || top_folder(key) == ".removed" ? 0 : is_folder ? 0555 : 0444;
+}
+
 SystemResult<bool> is_marked_private(const Descriptor& root, const std::string& folder);
 // What to make a folder with. A private one admits nobody at first.
 SystemResult<mode_t> mode_for_folder(const Descriptor& root, const std::string& folder);

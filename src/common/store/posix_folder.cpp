@@ -44,10 +44,11 @@ SystemResult<> check_room(const Descriptor& folder, uint64_t bytes, uint64_t lea
 
 // The second look at the room shows what others have written meanwhile.
 SystemResult<> write_temporary(const Descriptor& folder, const std::string& name, const Buffers& contents,
-                               uint64_t leaves_free) {
+                               uint64_t leaves_free, mode_t least_mode) {
   if (auto room = check_room(folder, total_size(contents), leaves_free); !room) return room;
   const auto file = Descriptor::open(folder.number(), name, O_RDWR | O_CREAT | O_EXCL);
   if (!file) return tl::unexpected(file.error());
+  widen_mode(*file, least_mode);
   return write_durably(*file, contents).and_then([&] { return check_room(folder, 0, leaves_free); });
 }
 
@@ -122,11 +123,17 @@ std::optional<StoreSpace> space_of(const Descriptor& folder) {
   return StoreSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
 }
 
+void widen_mode(const Descriptor& file, mode_t least) {
+  struct stat status {};
+  if (least != 0 && ::fstat(file.number(), &status) == 0 && (status.st_mode & least) != least)
+    ::fchmod(file.number(), (status.st_mode & ALLPERMS) | least);
+}
+
 SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
-                              IfPresent if_present, uint64_t leaves_free) {
+                              IfPresent if_present, uint64_t leaves_free, mode_t least_mode) {
   const int at = folder.number();
   const std::string temporary = ".tmp-" + random_name();
-  const auto named = write_temporary(folder, temporary, contents, leaves_free).and_then([&] {
+  const auto named = write_temporary(folder, temporary, contents, leaves_free, least_mode).and_then([&] {
     if (if_present == IfPresent::kKeep) return link_exclusively(at, temporary, name);
     return outcome_of(::renameat(at, temporary.c_str(), at, name.c_str())).map([] { return true; });
   });

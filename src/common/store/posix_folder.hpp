@@ -35,9 +35,12 @@ std::optional<StoreSpace> space_of(const Descriptor& folder);
 
 enum class IfPresent : uint8_t { kReplace, kKeep };
 
+// Adds those bits of a mode that the umask took away, as far as the file system has modes.
+void widen_mode(const Descriptor& file, mode_t least);
+
 // False if a file was there and is kept. A file gets its name only once its bytes are synced, so syncing a
 // folder makes all that it shows durable. `leaves_free` is as in Store::put_leaving().
 SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
-                              IfPresent if_present, uint64_t leaves_free = 0);
+                              IfPresent if_present, uint64_t leaves_free = 0, mode_t least_mode = 0);
 
 }  // namespace tp

@@ -187,7 +187,7 @@ class PosixStore final : public Store {
     for (int attempt = 1;; ++attempt) {
       const auto opened = folders_.open(*root, folder);
       const auto written = opened.and_then([&](const DurableFolders::Folder& found) {
-        return write_file(*found, name, contents, if_present, leaves_free);
+        return write_file(*found, name, contents, if_present, leaves_free, least_mode_of(key));
       });
       if (written) return *written;
       const bool is_gone = is_absent(written.error()) || written.error().value() == ESTALE;

@@ -70,7 +70,7 @@ Result<Descriptor> StoreRoot::open_to_write() {
   const Buffer id(draw_store_id());
   const auto made = make_durable_folder(path_).and_then([&](const Descriptor& root) {
     const AsStoreOwner as_owner(root, "");
-    return write_file(root, kStoreMarker, {id}, IfPresent::kKeep);
+    return write_file(root, kStoreMarker, {id}, IfPresent::kKeep, 0, least_mode_of(kStoreMarker));
   });
   if (!made) return fail(Code::kUnavailable, "cannot make {}: {}", path_.string(), made.error().message());
   marked_ = true;

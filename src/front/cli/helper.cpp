@@ -18,6 +18,11 @@ Result<> run(const Options& options) {
   if (options.tuning.staging_bytes != 0) process.config.staging_bytes = options.tuning.staging_bytes;
   if (options.tuning.idle_s != 0) process.config.ledger.idle_time = from_seconds(options.tuning.idle_s);
   process.config.analysis.plugin_dir = options.tuning.plugin_dir;
+  // A helper that is started again holds saved blocks, which must not wait for a folder of plug-ins.
+  if (std::error_code ignored; !options.tuning.plugin_dir.empty() &&
+                               !std::filesystem::is_directory(options.tuning.plugin_dir, ignored))
+    fmt::print(stderr, "--plugin-dir {} is no folder, so plug-ins fail here until it is\n",
+               options.tuning.plugin_dir);
   return read_operator_file(options.pool).and_then([&](const PoolFile& pool) {
     process.config.pool = local::name_of_pool(pool, options.pool);
     local::end_with_folder(local::PoolFolder(options.pool), process.config.dir);

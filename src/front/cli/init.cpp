@@ -29,7 +29,9 @@ Result<PoolFile> complete(PoolFile pool) {
       return fail(Code::kInvalid, "\"{}\" is not an etcd URL such as https://host:2379", url);
   }
   if (pool.store.empty()) return fail(Code::kInvalid, "--store is empty");
-  pool.store = absolute_store(pool.store, fs::current_path());
+  const Result<std::string> location = absolute_store(pool.store, fs::current_path());
+  if (!location) return fail(location.error());
+  pool.store = *location;
   for (std::string* file :
        {&pool.etcd_ca_file, &pool.etcd_cert_file, &pool.etcd_key_file, &pool.etcd_password_file}) {
     if (!file->empty()) *file = fs::absolute(*file);

@@ -52,7 +52,7 @@ struct HelperTuning {
     app.add_option("--idle-time", idle_s,
                    "Seconds without a sender after which a run is put in the store [60]")
         ->check(CLI::Range(0.5, 31536000.0).description(""));
-    app.add_option("--plugin-dir", plugin_dir, "Folder of analysis plug-ins")->check(CLI::ExistingDirectory);
+    app.add_option("--plugin-dir", plugin_dir, "Folder of analysis plug-ins");
   }
 };
 

@@ -1,5 +1,3 @@
-#include <sys/stat.h>
-
 #include "common/usage/user_settings.hpp"
 #include "front/cli/command.hpp"
 #include "front/cli/pool_options.hpp"
@@ -16,7 +14,6 @@ Action define(CLI::App& app) {
   add_pool_argument(app, *path);
   app.add_option("USER", *user, "The name in the token")->required();
   return [=] {
-    ::umask(S_IWGRP | S_IWOTH);  // Helpers under another account must be able to read the record.
     return check_user_name(*user)
         .and_then([&] { return read_operator_file(*path); })
         .and_then([&](const PoolFile& pool) { return revoke_token(pool, *user); })

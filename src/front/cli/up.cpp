@@ -17,7 +17,9 @@ struct Options {
 
 Result<> run(const Options& options) {
   local::UpOptions up = options.up;
-  up.store = absolute_store(up.store, std::filesystem::current_path());
+  const Result<std::string> store = absolute_store(up.store, std::filesystem::current_path());
+  if (!store) return fail(store.error());
+  up.store = *store;
   if (options.limits.most > 0) up.limits = options.limits;
   const HelperTuning& tuning = options.tuning;
   if (tuning.staging_bytes != 0) up.helper_options["--staging-limit"] = std::to_string(tuning.staging_bytes);
@@ -44,6 +46,7 @@ Action define(CLI::App& app) {
       ->check(CLI::IsMember({1, 3, 5}));
   app.add_option("--store", options->up.store, "Of a new pool: a folder or an s3:// location [DIR/store]");
   options->tuning.add_to(app);
+  app.get_option("--plugin-dir")->check(CLI::ExistingDirectory);
   return [options] { return run(*options); };
 }
 

@@ -12,6 +12,7 @@
 #include "operator/admin/seeds.hpp"
 #include "operator/admin/services.hpp"
 #include "operator/local/certificates.hpp"
+#include "operator/local/hand_back.hpp"
 #include "operator/local/local_autoscaler.hpp"
 #include "operator/local/local_etcd.hpp"
 #include "operator/local/local_helpers.hpp"
@@ -332,15 +333,23 @@ Result<> migrate_offline(const fs::path& dir, const std::vector<fs::path>& folde
                          const Waiting& waiting) {
   PoolFolder folder(dir);
   const auto migrate = [&] { return migrate_pool(dir, folders, without_missing, waiting.progress); };
-  if (!fs::exists(folder.settings_file())) return migrate();
-  return exclusively(folder, waiting, [&] {
+  const auto migrate_local = [&] {
     const bool was_down = running_in(folder).empty();
     Result<> done = folder.load_settings()
                         .and_then([&] { return start_etcd(folder, waiting.progress); })
                         .and_then(migrate);
     if (was_down) stop_etcd(folder);
     return done;
-  });
+  };
+  const bool is_local = fs::exists(folder.settings_file());
+  Result<> done = is_local ? exclusively(folder, waiting, migrate_local) : migrate();
+  // Until it has succeeded, a folder that was named may be no helper's.
+  std::vector<fs::path> touched = done ? folders : std::vector<fs::path>();
+  if (is_local) touched.push_back(folder.root());
+  for (const fs::path& each : touched) {
+    if (const Result<> returned = hand_back(each); done) done = returned;
+  }
+  return done;
 }
 
 PoolName name_of_pool(const PoolFile& pool, const fs::path& path) {

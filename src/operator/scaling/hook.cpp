@@ -16,23 +16,26 @@
 namespace tp::scaling {
 namespace {
 
-std::vector<std::string> environment_for(const PoolStatus& pool) {
-  const std::string start = "TIDEPOOL_ACTIVE_HELPERS=";
-  std::vector<std::string> variables{start};
+std::vector<std::string> environment_for(const PoolStatus& pool, const SeedList& seeds) {
+  const std::array<std::string, 2> starts{"TIDEPOOL_ACTIVE_HELPERS=", "TIDEPOOL_SPARE_HELPERS="};
+  std::vector<std::string> variables(starts.begin(), starts.end());
   for (const HelperStatus& helper : pool.helpers) {
-    if (helper.state == HelperState::kActive) variables.front() += helper.id + '\n';
+    if (helper.state == HelperState::kActive) variables[0] += helper.id + '\n';
   }
+  for (const HelperId& spare : choose_leavers(pool, seeds, 0)) variables[1] += spare + '\n';
   for (char** variable = environ; *variable != nullptr; ++variable) {
-    if (!std::string_view(*variable).starts_with(start)) variables.emplace_back(*variable);
+    const std::string_view text = *variable;
+    if (!text.starts_with(starts[0]) && !text.starts_with(starts[1])) variables.emplace_back(text);
   }
   return variables;
 }
 
-Result<pid_t> spawn(const std::vector<std::string>& command, const PoolStatus& pool) {
-  return spawn_child(command, {.environment = environment_for(pool)}).map_error([&](std::error_code error) {
-    return Error{Code::kUnavailable,
-                 fmt::format("cannot start the hook {}: {}", command[0], error.message())};
-  });
+Result<pid_t> spawn(const std::vector<std::string>& command, const PoolStatus& pool, const SeedList& seeds) {
+  return spawn_child(command, {.environment = environment_for(pool, seeds)})
+      .map_error([&](std::error_code error) {
+        return Error{Code::kUnavailable,
+                     fmt::format("cannot start the hook {}: {}", command[0], error.message())};
+      });
 }
 
 Result<> await(pid_t pid, Duration limit) {
@@ -75,15 +78,16 @@ Result<> run_hook(const std::filesystem::path& program, const std::filesystem::p
   const Result<PoolFile> file = read_pool_file(pool_file);
   if (!file) return fail(file.error());
   const int active = count_active(pool);
+  const SeedList seeds = identify_seeds(*file, pool);
   const std::vector<HelperId> leavers =
-      size < active ? choose_leavers(pool, identify_seeds(*file, pool), size) : std::vector<HelperId>();
+      size < active ? choose_leavers(pool, seeds, size) : std::vector<HelperId>();
   if (const int left = active - static_cast<int>(leavers.size()); left > size)
     spdlog::warn(
         "{} helpers stay, because the pool file names them as seeds, or the pool needs their failure domains",
         left);
   std::vector<std::string> command{program, pool_file, std::to_string(size), std::to_string(active)};
   command.insert(command.end(), leavers.begin(), leavers.end());
-  return spawn(command, pool).and_then([&](pid_t pid) { return await(pid, limit); });
+  return spawn(command, pool, seeds).and_then([&](pid_t pid) { return await(pid, limit); });
 }
 
 }  // namespace tp::scaling

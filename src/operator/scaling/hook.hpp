@@ -11,8 +11,8 @@ namespace tp::scaling {
 std::vector<HelperId> choose_leavers(const PoolStatus& pool, const SeedList& seeds, int size);
 
 // Runs `PROGRAM POOL_FILE WANTED ACTIVE [HELPER_TO_DRAIN...]`, with no shell, and with the active helpers'
-// ids in TIDEPOOL_ACTIVE_HELPERS, one a line. Blocks. If it runs past `limit`, it is killed with its process
-// group.
+// ids in TIDEPOOL_ACTIVE_HELPERS, one a line. TIDEPOOL_SPARE_HELPERS has all that choose_leavers() would
+// take. Blocks. If it runs past `limit`, it is killed with its process group.
 Result<> run_hook(const std::filesystem::path& program, const std::filesystem::path& pool_file, int size,
                   const PoolStatus& pool, Duration limit);
 

@@ -1,3 +1,0 @@
-add_library(failing_accounts MODULE failing_accounts.c)
-target_link_libraries(failing_accounts PRIVATE ${CMAKE_DL_LIBS})
-set_target_properties(failing_accounts PROPERTIES C_VISIBILITY_PRESET default)
