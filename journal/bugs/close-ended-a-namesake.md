@@ -4,7 +4,7 @@
 
 **Cause.** It took the directory's newest run of the name, anew in each turn of its loop.
 
-**Fix.** The store names the run, once. A helper that has [just been held up](stale-open-declared-a-phantom.md) does not resolve a name.
+**Fix.** The store names the run, once. The helper then [asks whether the command still waits](late-open-declares-a-phantom.md).
 
 **Test.** `test_close_ends_the_run_that_is_in_the_store` in `tests/cli/test_reused_names.py`.
 

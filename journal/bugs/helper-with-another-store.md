@@ -13,7 +13,7 @@ and the fellow reads, so a mirror that follows the store fails too. Until then e
 that cannot be checked yet may join, hold blocks and vote. It does so only if its fellows cannot write either, or do not answer: at first two helpers without the mount joined, and an independent test saw them stop all publishing. If it turns out to have another store, it drains and exits with the cause.
 
 A helper becomes the anchor when no proved one has a lease or answers, or when the only one cannot check a file for 5 s. All others then prove their store again, so two stores are never in use together.
-If they turn out to have another store and are the larger group, they take the anchor back: at first one helper with a copy could oust a paused pool. If the wrong helper starts first, the right ones refuse.
+If they turn out to have another store and are the larger group, they take the anchor back: at first one helper with a copy could oust a paused pool.
 
 **Helpers without the mount that joined in an outage** stayed in after it, and an independent test saw them stop publishing: a block or a ledger may have only such helpers. One that has never had the store now keeps asking its fellows. If two of them are proved, and their store has worked for 4 s while its own has not, it drains and restarts, and so waits outside like any other.
 Passing only the awaited records on was considered, and would have left the ledgers that have three such members. Helpers whose mount fails later, after they have used it, still stay, and `status` names them.
@@ -21,6 +21,8 @@ Passing only the awaited records on was considered, and would have left the ledg
 **A full store kept every starting helper out,** as an independent test of the operator's tools found. The helper's own check writes a byte, and its fellows' wrote an empty file, which a full file system takes. Both write a byte now.
 
 **A newcomer with no route to its fellows took the anchor,** and shut them out of the store for 5 s. It took any failure to connect for the end of a process. Now only a refused or reset connection counts, or another incarnation at the address. A firewall that refuses connections still looks like that.
+
+**A helper with the wrong store that started first** made the right ones refuse. Each entry in etcd now has its helper's store, and nobody becomes the anchor while a helper that has not drained had another. After a clean stop nothing is at stake, and the first store counts, since that is how a pool gets a new one. The test is `test_a_newcomer_with_another_store_does_not_shut_out_a_killed_pool`.
 
 **Tests.** `tests/cli/test_other_stores.py`, `tests/cli/test_missing_mounts.py`, `tests/faults/test_cut_off_newcomer.py`, and the full store in `tests/store/test_slow_restart.py`.
 

@@ -9,4 +9,8 @@ The empty run is then the simulation's newest, so readers of the name get no ste
 **Cause,** from reading the code. [The watch for pauses](stale-open-declared-a-phantom.md) sees only a stopped event loop. `Opener::prove` and `Opener::enter` take a request that is late in the network,
 or in the store, as fresh. Release 0.3.0 answered from the closed run in its directory, where `prove` now sees that the folder has gone.
 
-**Not fixed.** It has no test, since not every cut shows it.
+**Fix.** After it has seen that the name is free, a helper asks back along the chain of calls whether any sender still waits. `close` does the same. That replaces the watch for pauses. A time stamp in the request would need clocks, or a round trip for every open.
+
+**Test.** `test_a_late_open_does_not_declare_a_renamed_run_again` in `tests/cli/test_stale_requests.py`.
+
+**Cost.** Two round trips for a new run. A helper whose own writes of the declaration are held up for the run's whole life can still declare it again, since no store can withdraw a request.

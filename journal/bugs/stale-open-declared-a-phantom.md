@@ -4,8 +4,4 @@
 
 **Cause.** A request has no age, and the helper found old ones in its sockets.
 
-**Fix.** A helper notices that its loop has stood for over a second. For half a second it then refuses to declare a run or to close one by name, and callers that still wait ask again. A request that the network alone delays for a run's whole life is not caught.
-
-**Test.** `PauseWatching.RefusesOnlyJustAfterAPause`.
-
-**Cost.** Two timers in each helper.
+**Fix.** At first a helper noticed that its loop had stood still, and refused for a moment. That missed [requests which the network had delayed](late-open-declares-a-phantom.md), whose fix and test now cover both.

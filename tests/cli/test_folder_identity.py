@@ -1,5 +1,6 @@
 """A store, a pool and a helper are known by what they are, and not by a path, an address or a name."""
 
+import base64
 import contextlib
 import os
 import shutil
@@ -9,6 +10,7 @@ import time
 import pytest
 
 import tidepool
+from support.bucket import serve_bucket
 from support.build import run_tidepool
 from support.cluster import SEEDS, Cluster
 from support.processes import wait_until
@@ -225,3 +227,38 @@ def test_a_newcomer_at_its_address_does_not_pass_for_a_dead_member(cluster):
     status = cluster.status()
     assert not status["healthy"]
     assert "s3" not in status["simulations"][0]["ledger"] or status["bears"]["helpers"] == 0
+
+
+def test_nothing_starts_on_a_bucket_that_has_lost_its_volume(make_pool, monkeypatch, tmp_path):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", bucket.location)
+        pool.down()
+        with contextlib.closing(Cluster(tmp_path / "site", store=bucket.location)) as site:
+            volume, bucket.objects = bucket.objects, {}
+            assert "volume" in pool.refusal("up")
+            site.spawn("s1")
+            wait_until(lambda: "volume" in log_of(site, "s1"), what="the helper to say why")
+            assert not bucket.objects
+        bucket.objects = volume
+        pool.up()
+
+
+def test_a_newcomer_with_another_store_does_not_shut_out_a_killed_pool(cluster, tmp_path):
+    own, other = cluster.store, tmp_path / "other"
+    other.mkdir()
+    (other / ".tidepool-store").write_text("another id")
+    leave_half_built(cluster)
+    point_at(cluster, other)
+    cluster.spawn("new")
+    wait_until(lambda: "had another store" in log_of(cluster, "new"), what="the newcomer to wait")
+    point_at(cluster, own)
+    assert_goes_on(cluster)
+    assert cluster.processes.pop("new").wait(30) != 0
+
+
+def test_the_anchor_of_an_earlier_release_is_left_alone(cluster):
+    cluster.start(*SEEDS)
+    key = base64.b64encode(f"{cluster.settings()['etcd']['prefix']}pool/anchor".encode()).decode()
+    cluster.etcd.call("kv/put", {"key": key, "value": "kA=="})
+    cluster.start("new")
+    assert cluster.etcd.call("kv/range", {"key": key})["kvs"][0]["value"] == "kA=="

@@ -1,6 +1,7 @@
 """Runs whose folders were copied, removed or archived are not taken for each other."""
 
 import contextlib
+import json
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,7 @@ import numpy as np
 import pytest
 
 import tidepool
-from support.processes import wait_until
+from support.processes import kill_and_wait, wait_until
 from support.writing import save
 
 FIELDS = {"u": tidepool.Field((2,), "int8", 2)}
@@ -120,3 +121,35 @@ def test_close_spares_an_archived_namesake_while_the_store_is_down(pool, tmp_pat
     with job(pool, "r") as sim:
         send(sim, [0], [1])
     assert list(tidepool.results(pool.file).run("jet", "r").wait(0, timeout=60)["u"][:]) == [0, 0]
+
+
+@pytest.mark.parametrize("killed", ["while the run is open", "after it has left"])
+def test_a_helper_that_knows_an_abandoned_attempt_leaves_a_restored_run_alone(make_pool, tmp_path, killed):
+    pool = make_pool(4, "--idle-time", 2)
+    home = pool.store / "jet/r"
+
+    def let_leave():
+        wait_until(lambda: not json.loads(pool.run("status", "--brief", "--json").stdout)["simulations"], 60)
+
+    with job(pool, "r") as sim:
+        send(sim, [0])
+    let_leave()
+    shutil.copytree(home, tmp_path / "backup")
+    with job(pool, "r") as sim:
+        send(sim, [1])
+        member = pool.helper_pids()[wait_until(lambda: send(sim, [2], [0]) or pool.ledger("jet"))[0]]
+        send(sim, [2])
+    if killed == "after it has left":
+        let_leave()
+    kill_and_wait([member])
+    let_leave()
+    shutil.rmtree(home)
+    (tmp_path / "backup").rename(home)
+    with job(pool, "r") as sim:
+        send(sim, [1], [0])
+        send(sim, [2])
+        pool.up()
+        time.sleep(1)
+        send(sim, [1], [1])
+    assert list(tidepool.results(pool.file).run("jet", "r").wait(2, timeout=30)["u"][:]) == [2, 2]
+    pool.down()

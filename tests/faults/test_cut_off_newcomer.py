@@ -22,9 +22,11 @@ def test_a_newcomer_that_cannot_reach_its_fellows_does_not_shut_them_out_of_the_
                     site.network.address(fellow.host))
 
     def anchor():
-        key = base64.b64encode(f"{site.settings()['etcd']['prefix']}pool/anchor".encode()).decode()
+        prefix = site.settings()["etcd"]["prefix"]
+        keys = {name: base64.b64encode(f"{prefix}pool/anchor{end}".encode()).decode()
+                for name, end in (("key", "/"), ("range_end", "0"))}
         return int(run_program(*site.network.on(0), sys.executable, "-c", READ_VERSION,
-                               f"{site.etcd[0].url}/v3/kv/range", json.dumps({"key": key})).stdout)
+                               f"{site.etcd[0].url}/v3/kv/range", json.dumps(keys)).stdout)
 
     before = anchor()
     site.grow(1)

@@ -31,8 +31,10 @@ def cluster(bucket, tmp_path):
 
 
 def anchors_so_far(cluster):
-    key = base64.b64encode(f"{cluster.settings()['etcd']['prefix']}pool/anchor".encode()).decode()
-    return int(cluster.etcd.call("kv/range", {"key": key})["kvs"][0]["version"])
+    prefix = cluster.settings()["etcd"]["prefix"]
+    keys = {name: base64.b64encode(f"{prefix}pool/anchor{end}".encode()).decode()
+            for name, end in (("key", "/"), ("range_end", "0"))}
+    return int(cluster.etcd.call("kv/range", keys)["kvs"][0]["version"])
 
 
 def test_restarted_helpers_settle_on_one_anchor_although_their_files_are_slow_to_find(bucket, cluster):

@@ -8,6 +8,7 @@
 
 #include "common/store/forwarding_store.hpp"
 #include "common/store/keys.hpp"
+#include "common/store/marker.hpp"
 #include "common/store/store_root.hpp"
 
 namespace tp {
@@ -44,6 +45,9 @@ class SameBucket final : public ForwardingStore {
 
   Result<> put(const std::string& key, const Buffers& contents) override {
     return with_looks(key, [&] { return bucket_->put(key, contents); });
+  }
+  Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override {
+    return with_looks(key, [&] { return bucket_->put_leaving(key, contents, free_bytes); });
   }
   Result<bool> create(const std::string& key, const Buffers& contents) override {
     return with_looks(key, [&] { return bucket_->create(key, contents); });
@@ -99,6 +103,17 @@ class SameBucket final : public ForwardingStore {
     trusted_until_ = {};
     has_failed_ = true;
     if (!found) return fail(found.error());
+    if (!is_store_ && found->id.empty() && found->key == std::string_view(kStoreMarker)) {
+      const Result<bool> shows = shows_a_store(*bucket_);
+      if (!shows) return fail(shows.error());
+      if (!*shows) {
+        return fail(Code::kUnavailable,
+                    "cannot reach the store: the bucket has neither a simulation nor the file {}; is its "
+                    "server's volume mounted?",
+                    kStoreMarker);
+      }
+    }
+    is_store_ = true;
     if (id_.empty()) id_ = found->id;
     if (id_ != found->id) {
       return fail(Code::kUnavailable, "cannot reach the store: {}; is its server's volume mounted?",
@@ -112,6 +127,7 @@ class SameBucket final : public ForwardingStore {
   const std::unique_ptr<Store> bucket_;
   std::mutex mutex_;
   std::string id_;
+  bool is_store_ = false;
   std::atomic<bool> has_failed_ = false;  // The last look.
   std::chrono::steady_clock::time_point trusted_until_;
 };

@@ -62,6 +62,10 @@ Result<> mark_store(Store& store) {
   return {};
 }
 
+Result<bool> shows_a_store(Store& store) {
+  return store.list("").map([&](const auto& entries) { return shows_store(store, entries); });
+}
+
 Result<> check_holds_store(Store& store, const std::string& location) {
   if (has_file(*store.parts().front(), kStoreMarker).value_or(false)) return {};
   const Result<std::vector<StoreEntry>> entries = store.list("");

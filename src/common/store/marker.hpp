@@ -10,5 +10,7 @@ Result<> mark_store(Store& store);
 // For a bucket's location as a reader typed it, since any prefix lists as empty. kNotFound unless there is a
 // marker or a declared run, or the whole bucket is empty.
 Result<> check_holds_store(Store& store, const std::string& location);
+// True if it has a marker or a simulation.
+Result<bool> shows_a_store(Store& store);
 
 }  // namespace tp

@@ -11,6 +11,13 @@
 #include "helper/node/directory.hpp"
 
 namespace tp {
+namespace {
+
+bool lacks_key(const NameSeen& seen, const std::string& key) {
+  return std::ranges::count(seen.entries, key.substr(key.rfind('/') + 1), &StoreEntry::name) == 0;
+}
+
+}  // namespace
 
 Result<std::string> claim_name(Store& store, const std::string& name, const Principal& who) {
   if (const Result<> is_free = who.is_pool() ? Result<>() : check_no_former_windows(store, name, who.user);
@@ -22,49 +29,45 @@ Result<std::string> claim_name(Store& store, const std::string& name, const Prin
   return check_owner(name, taken->owner, who).map([&] { return taken->owner; });
 }
 
-Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
-                                  const PoolName& pool, int64_t unix_ms, const Result<>& may_be_new) {
-  const RunId id = declaration.id.by_name();
-  const std::string folder = layout::name_folder(id.name);
-  Result<std::vector<StoreEntry>> entries;
-  Result<bool> is_used;
+Result<NameSeen> look_at_name(Store& store, const RunId& id, const Principal& who, const PoolName& pool) {
+  NameSeen seen;
   const Result<> looked = store.overlap(2, [&](size_t index) {
-    if (index == 0) entries = store.list(folder);
-    if (index == 1) is_used = is_name_used(store, id);
-    return Result<>();
+    if (index == 1) return is_name_used(store, id).map([&](bool is_used) { seen.is_used = is_used; });
+    return store.list(layout::name_folder(id.name)).map([&](auto entries) {
+      seen.entries = std::move(entries);
+    });
   });
-  if (!looked || !is_used) return fail(looked ? is_used.error() : looked.error());
-  if (!entries) return fail(entries.error());
-  const auto lacks = [&](const std::string& key) {
-    return std::ranges::count(*entries, key.substr(folder.size() + 1), &StoreEntry::name) == 0;
-  };
-  const bool is_new = lacks(layout::run_folder(id));
-  if (!is_new) {
-    // Any other run's first opener may have died before its files were durable.
-    Result<RunEntry> left = recall_run(store, id, pool);
-    if (left && (left->closed() || left->ledger.number > 0))
-      return check_owner(id.name, left->owner, who).map([&] { return std::move(*left); });
-    if (!left && left.error().code != Code::kNotFound) return left;
-  }
+  if (!looked) return fail(looked.error());
+  if (lacks_key(seen, layout::run_folder(id))) return seen;
+  // Any other run's first opener may have died before its files were durable.
+  Result<RunEntry> left = recall_run(store, id, pool);
+  if (!left && left.error().code != Code::kNotFound) return fail(left.error());
+  if (!left || (!left->closed() && left->ledger.number == 0)) return seen;
+  return check_owner(id.name, left->owner, who).map([&] { return NameSeen{std::move(*left)}; });
+}
 
+Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
+                                  const NameSeen& seen, int64_t unix_ms, const Result<>& may_be_new) {
+  const RunId id = declaration.id.by_name();
+  const bool is_new = lacks_key(seen, layout::run_folder(id));
   if (is_new && !may_be_new) return fail(may_be_new.error());
 
   const auto expect_run = [&] {
     store.expect_create(layout::declaration(id));
     store.expect_create(layout::epoch(id, 1));
   };
-  const bool is_free = lacks(layout::owner(id.name)) && !is_name_of_windows(id.name);
+  const bool is_free = lacks_key(seen, layout::owner(id.name)) && !is_name_of_windows(id.name);
   if (is_free) store.expect_create(layout::owner(id.name));
   if (is_new && is_free) expect_run();
   const Result<std::string> owner = claim_name(store, id.name, who);
   if (!owner) return fail(owner.error());
   if (is_new && !is_free) expect_run();  // Nothing is written under a name that is known to be another's.
 
-  const Result<uint64_t> sequence = next_sequence(store, id, *entries);
+  const Result<uint64_t> sequence = next_sequence(store, id, seen.entries);
   if (!sequence) return fail(sequence.error());
   // The clock puts it after runs that have been moved out of the store, and tells it from one of its name.
   const RunInfo mine{declaration, *owner, std::max(*sequence, static_cast<uint64_t>(unix_ms))};
-  Result<RunInfo> info = is_new ? declare_new_run(store, mine, *is_used) : declare_run(store, mine);
+  Result<RunInfo> info = is_new ? declare_new_run(store, mine, seen.is_used) : declare_run(store, mine);
   if (!info) return fail(info.error());
   if (const Result<> noted = enlist_if_asked(store, *info); !noted) return fail(noted.error());
   // If another has declared it meanwhile and gone on, the create of its first link shows that.

@@ -81,7 +81,7 @@ Task<> FrontDesk::answer_open(Open request, Caller caller) {
       co_return caller.refuse(enough.error());
   }
   const Heartbeat heartbeat(node_.loop, caller, kMostLate);
-  const Result<RunRef> run = co_await opener_.open(*normalized, caller.principal());
+  const Result<RunRef> run = co_await opener_.open(*normalized, caller);
   if (!run && run.error().code == Code::kClosed) {
     // A rank may come back to a run that a quicker one has finished.
     constexpr Duration kStorePatience = 3s;

@@ -60,11 +60,15 @@ Keeper::Keeper(Node& node, Members& members, PublisherParts publishing, LedgerOp
     if (node_.directory.helpers_changed()) review_all_soon();
     for (const RunId& run : node_.directory.changed_runs()) review_soon(run);
   });
-  members_.observe([this](const RunId& run) { review_soon(run); });
+  members_.observe([this](const RunId& run) {
+    review_soon(run);
+    copies_changed_.ring();
+  });
   node_.rpc.serve<HasOtherEtcd>(Access::kPoolKey, [this](HasOtherEtcd request, const Caller& caller) {
     scope_.spawn(answer_other_etcd(node_, request, caller));
   });
   scope_.spawn(review_runs());
+  scope_.spawn(review_doubts());
 }
 
 void Keeper::wake(const RunId& run, bool is_new) {
@@ -90,7 +94,7 @@ bool Keeper::is_of_no_use(const Member& copy) const {
 const char* Keeper::drain_obstacle() const {
   Copies needed = members_.all();
   std::erase_if(needed, [this](auto& copy) {
-    return is_of_no_use(*copy) || may_leave_behind(node_, *copy, options_.id_is_drawn);
+    return may_leave_behind(node_, *copy, options_.id_is_drawn) || is_of_no_use(*copy);
   });
   if (std::ranges::any_of(needed, [this](const auto& copy) { return awaits_silent_fellow(node_, *copy); })) {
     return "neither the store nor a silent helper has heard that a ledger has moved; bring either back, or "
@@ -128,6 +132,14 @@ Task<> Keeper::review_runs() {
     }
     for (const RunId& id : std::exchange(to_review_, {})) review(id);
     co_await sleep(node_.loop, kReviewPause);
+  }
+}
+
+Task<> Keeper::review_doubts() {
+  for (;;) {
+    while (members_.doubted().empty()) co_await copies_changed_;
+    co_await settle_doubts(node_, members_);
+    if (!members_.doubted().empty()) co_await sleep(node_.loop, kLongestDutyPause);
   }
 }
 

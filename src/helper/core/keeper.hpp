@@ -43,6 +43,7 @@ class Keeper {
   void review_soon(const RunId& run);
   void review_all_soon();
   Task<> review_runs();
+  Task<> review_doubts();
   void review(const RunId& id);
   void update_publisher(const RunId& id);
   [[nodiscard]] std::optional<Duty> duty(const RunId& id, Chore chore) const;
@@ -69,6 +70,7 @@ class Keeper {
   std::set<RunId> to_review_;
   bool review_all_ = false;
   Bell review_;
+  Bell copies_changed_{node_.loop};
   FellowWatch fellows_{node_, [this] { review_all_soon(); }};
   IdleWatch idle_{node_, members_, options_.idle_time};
   Duties duties_{node_, members_, fellows_, idle_, options_.idle_time};

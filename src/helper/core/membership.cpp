@@ -94,6 +94,7 @@ Task<> Membership::maintain() {
     }
     HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified(), kWireVersion};
     entry.anchor = proof_.anchor();
+    entry.store = entry.anchor != Incarnation{} ? proof_.store() : now != nullptr ? now->store : 0;
     if (now != nullptr) entry.former = incarnations_before(node_.self.incarnation, *now);
     asked_to_join_ = true;
     const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));

@@ -48,6 +48,7 @@ Opener::Opener(Node& node, Members& members, Keeper& keeper, RunLooks& looks, Us
       looks_(looks),
       admission_(node, users),
       entering_(node.loop, kEntriesAtOnce),
+      creating_(node.loop, kEntriesAtOnce),
       pacing_(node.loop, kPacersAtOnce) {
   node_.directory.observe([this] {
     for (const RunId& run : node_.directory.changed_runs()) note_change(run);
@@ -106,8 +107,7 @@ Task<Result<>> Opener::prove(ArrangeRun& request, Instant& deadline) {
     if (known->ledger.parked()) scope_.spawn(let_leave(node_, members_, id));
   }
   deadline += node_.loop.now() - began;
-  // A stale request must not declare a name that has become free again.
-  co_return request.declaration && !candidate(request) ? pauses_.check() : Result<>();
+  co_return Result<>();
 }
 
 Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) const {
@@ -125,9 +125,11 @@ Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) con
   return takes_votes || (*run)->closed() || late ? Verdict(run) : std::nullopt;
 }
 
-Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
+Task<Result<RunRef>> Opener::open(Declaration declaration, Caller caller) {
   const RunId id = declaration.id;
-  ArrangeRun request{id, std::move(declaration), who.user};
+  ArrangeRun request{id, std::move(declaration), caller.principal().user};
+  request.wish = Askers::wish_for(*request.declaration, request.user);
+  const std::shared_ptr<void> place = senders_.add(request.wish, caller);
   if (id.uid != RunUid::kUnknown) request.declaration.reset();
   if (const RunRef known = candidate(request)) keeper_.keep(known->declaration.id);
   Result<RunRef> run = co_await pursue(std::move(request));
@@ -177,12 +179,16 @@ Task<Result<>> Opener::delegate(ArrangeRun& request, Instant deadline) {
   Result<> outcome;
   size_t asked = 0;
   size_t failed = 0;
+  const auto is_awaited = [this, wish = request.wish](std::function<void(bool)> tell) {
+    scope_.spawn(tell_if_awaited(wish, std::move(tell)));
+  };
   while (!verdict(request, deadline) && node_.loop.now() < deadline) {
     if (asked < order.size() && node_.loop.now() >= turn_ends) {
       if (asked > 0) node_.count("opening_passed_on");
       ArrangeRun passed = request;
       passed.ahead = asked - failed;
-      node_.rpc.call(node_.peers.link(order[asked]), passed, {.patience = 2 * kOpenTime},
+      node_.rpc.call(node_.peers.link(order[asked]), passed,
+                     {.patience = 2 * kOpenTime, .is_awaited = is_awaited},
                      [this, answers, run = request.run](Result<Arranged> answer) {
                        answers->push_back(std::move(answer));
                        note_change(run);
@@ -205,6 +211,11 @@ Task<Result<>> Opener::delegate(ArrangeRun& request, Instant deadline) {
   co_return candidate(request) ? Result<>() : outcome;
 }
 
+Task<> Opener::tell_if_awaited(Askers::Wish wish, std::function<void(bool)> tell) {
+  const bool is_awaited = co_await senders_.any_waits(wish);
+  tell(is_awaited);
+}
+
 Task<> Opener::answer(ArrangeRun request, Caller caller) {
   if (request.declaration) {
     Result<Declaration> declaration = normalize(std::move(*request.declaration));
@@ -213,6 +224,7 @@ Task<> Opener::answer(ArrangeRun request, Caller caller) {
     request.declaration = std::move(*declaration);
   }
   if (node_.draining()) co_return caller.refuse({Code::kUnavailable, "the helper is draining"});
+  const std::shared_ptr<void> place = delegators_.add(request.wish, caller);
   const Result<RunRef> run = co_await arrange(std::move(request));
   caller.reply(run ? Arranged{.run = **run} : Arranged{run.error().code, run.error().message});
 }
@@ -273,30 +285,52 @@ Task<> Opener::give_way(ArrangeRun request) {
   giving_way_.erase(request.run);
 }
 
+// In a slow store this outlasts the call that began it. A later call then finds the entry.
+template <class T>
+Task<Result<T>> Opener::await_store(Inbox<Result<T>> work) {
+  const Instant give_up = node_.loop.now() + kLongestEntry;
+  do {
+    std::optional<Result<T>> done = co_await work.within(kOpenTime);
+    if (done) co_return std::move(*done);
+  } while (!node_.draining() && node_.loop.now() < give_up);
+  co_return fail(Code::kUnavailable, "the store does not answer");
+}
+
 // The store decides which declaration counts.
-Task<Result<>> Opener::enter(ArrangeRun& request, Instant deadline) {
+Task<Result<RunEntry>> Opener::find_or_declare(ArrangeRun& request, Instant deadline) {
+  const Principal who{request.user};
   const uint64_t bytes = request.declaration ? serialize(*request.declaration).size() : 0;
   const Result<> may_be_new = co_await admission_.check_declaring(request.user, bytes);
-  const Semaphore::Permit permit = co_await entering_.take();
-  if (node_.loop.now() >= deadline) co_return fail(Code::kUnavailable, "many runs are being opened");
-  if (const Result<> fits = admission_.check_entering(request.user); !fits) co_return fits;
-  const Principal who{request.user};
-  if (request.declaration) request.declaration->id.uid = uid_from(node_.loop.random());
-  const auto reading = request.declaration
-                           ? node_.in_store(Lane::kControl, declare_in_store, *request.declaration, who,
-                                            node_.pool, node_.loop.unix_ms(), may_be_new)
-                           : node_.in_store(Lane::kControl, recall_run, request.run, node_.pool);
-  // In a slow store this outlasts the call that began it. A later call then finds the entry.
-  const Instant give_up = node_.loop.now() + kLongestEntry;
-  std::optional<Result<RunEntry>> found;
-  do {
-    found = co_await reading.within(kOpenTime);
-  } while (!found && !node_.draining() && node_.loop.now() < give_up);
-  if (!found) co_return fail(Code::kUnavailable, "the store does not answer");
-  if (!*found)
-    co_return fail(found->error().code == Code::kNotFound && !request.declaration ? removed_error(request.run)
-                                                                                  : found->error());
-  const RunEntry& entry = **found;
+  Result<NameSeen> seen;
+  {
+    const Semaphore::Permit permit = co_await entering_.take();
+    if (node_.loop.now() >= deadline) co_return fail(Code::kUnavailable, "many runs are being opened");
+    if (const Result<> fits = admission_.check_entering(request.user); !fits) co_return fail(fits.error());
+    if (!request.declaration) {
+      const auto reading = node_.in_store(Lane::kControl, recall_run, request.run, node_.pool);
+      co_return co_await await_store(reading);
+    }
+    const auto looking = node_.in_store(Lane::kControl, look_at_name, request.run, who, node_.pool);
+    seen = co_await await_store(looking);
+  }
+  if (!seen) co_return fail(seen.error());
+  if (seen->run) co_return std::move(*seen->run);
+  // The name may be free only because the request has been carried out before.
+  const bool is_awaited = co_await delegators_.any_waits(request.wish);
+  if (!is_awaited) co_return fail(Code::kUnavailable, "the sender has not confirmed that it opens the run");
+  request.declaration->id.uid = uid_from(node_.loop.random());
+  const Semaphore::Permit permit = co_await creating_.take();
+  const auto declaring = node_.in_store(Lane::kControl, declare_in_store, *request.declaration, who, *seen,
+                                        node_.loop.unix_ms(), may_be_new);
+  co_return co_await await_store(declaring);
+}
+
+Task<Result<>> Opener::enter(ArrangeRun& request, Instant deadline) {
+  const Result<RunEntry> found = co_await find_or_declare(request, deadline);
+  if (!found)
+    co_return fail(found.error().code == Code::kNotFound && !request.declaration ? removed_error(request.run)
+                                                                                 : found.error());
+  const RunEntry& entry = *found;
   request.stored = entry.declaration.id.uid;
   if (entry.closed() && request.declaration) co_return fail(closed_error(request.run));
   if (const Result<> same = check_same(entry.declaration, request.declaration); !same) co_return same;
@@ -304,7 +338,7 @@ Task<Result<>> Opener::enter(ArrangeRun& request, Instant deadline) {
   if (entry.ledger.number > 0) node_.count("run_brought_back");
   const bool is_new =
       request.declaration && comes_from(entry.declaration.id.uid, request.declaration->id.uid);
-  if (is_new) admission_.note_declared(request.user, bytes);
+  if (is_new) admission_.note_declared(request.user, serialize(*request.declaration).size());
   if (entry.ledger.parked() && !entry.closed()) keeper_.wake(entry.declaration.id, is_new);
   co_return co_await take_in(node_, members_, entry);
 }

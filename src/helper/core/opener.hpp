@@ -4,8 +4,8 @@
 #pragma once
 
 #include "common/async/semaphore.hpp"
+#include "helper/core/askers.hpp"
 #include "helper/core/keeper.hpp"
-#include "helper/core/pause_watch.hpp"
 #include "helper/core/removed_runs.hpp"
 #include "helper/core/run_admission.hpp"
 #include "helper/core/run_looks.hpp"
@@ -31,7 +31,8 @@ struct ArrangeRun {
   RunUid stored{};
   std::set<RunUid> removed;
   uint32_t ahead = 0;  // Helpers that were asked before this one, and may still be at work.
-  MSGPACK_DEFINE(run, declaration, user, stored, removed, ahead)
+  Askers::Wish wish = 0;
+  MSGPACK_DEFINE(run, declaration, user, stored, removed, ahead, wish)
 };
 
 class Opener final : public RunWaker {
@@ -39,7 +40,7 @@ class Opener final : public RunWaker {
   Opener(Node& node, Members& members, Keeper& keeper, RunLooks& looks, UserMeter& users);
 
   // The run, once it takes blocks. If its ledger is still parked after a few seconds, the run as it is.
-  Task<Result<RunRef>> open(Declaration declaration, Principal who);
+  Task<Result<RunRef>> open(Declaration declaration, Caller caller);
   void wake(const RunId& run) override;
   [[nodiscard]] Error refusal(const RunId& run, const Error& unknown) const override {
     return removed_.refusal(run, unknown, node_.loop.now());
@@ -64,6 +65,10 @@ class Opener final : public RunWaker {
   Task<Result<RunRef>> arrange(ArrangeRun request);
   bool gives_way(const ArrangeRun& request);
   Task<> give_way(ArrangeRun request);
+  Task<> tell_if_awaited(Askers::Wish wish, std::function<void(bool)> tell);
+  template <class T>
+  Task<Result<T>> await_store(Inbox<Result<T>> work);
+  Task<Result<RunEntry>> find_or_declare(ArrangeRun& request, Instant deadline);
   Task<Result<>> enter(ArrangeRun& request, Instant deadline);
 
   Node& node_;
@@ -71,13 +76,15 @@ class Opener final : public RunWaker {
   Keeper& keeper_;
   RunLooks& looks_;
   RunAdmission admission_;
-  PauseWatch pauses_{node_.loop};
+  Askers senders_{node_};
+  Askers delegators_{node_};
   RemovedRuns removed_;
   std::map<RunId, Signal> delegated_;  // With the opens that wait behind the one at work.
   std::set<RunId> declaring_;
   std::map<RunId, bool> giving_way_;  // False for a while after the others have had their time.
   std::multimap<RunId, Bell> waiting_;
   Semaphore entering_;
+  Semaphore creating_;
   Semaphore pacing_;
   Scope scope_;
 };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/store/identity.hpp"
 #include "helper/ledger/look_up.hpp"
 
 namespace tp {
@@ -41,8 +42,15 @@ Result<> remove_file(Store& store, uint64_t file) {
   return in_each_part(store, [&](Store& part) { return part.remove(key_of(file)); });
 }
 
-Result<> leave_file(Store& store, uint64_t file) {
-  return in_each_part(store, [&](Store& part) { return part.put(key_of(file), {}); });
+// It returns a hash of the store's ids.
+Result<uint64_t> leave_file(Store& store, uint64_t file) {
+  std::string ids;
+  const auto leave = [&](Store& part) {
+    return part.put(key_of(file), {})
+        .and_then([&] { return read_store_id(part); })
+        .map([&](const std::string& id) { ids += id; });
+  };
+  return in_each_part(store, leave).map([&] { return checksum(bytes_of(ids)); });
 }
 
 Result<> find_file(Store& store, uint64_t file) {
@@ -144,8 +152,9 @@ bool StoreProof::may_become_anchor() const {
          node_.loop.now() >= *unanswered_since_ + allowing_for_store(kPatienceWithLast);
 }
 
-Inbox<Result<>> StoreProof::in_store(Result<> (*work)(Store&, uint64_t), uint64_t file) {
-  const Inbox<Result<>> outcome(node_.loop);
+template <class T>
+Inbox<Result<T>> StoreProof::in_store(Result<T> (*work)(Store&, uint64_t), uint64_t file) {
+  const Inbox<Result<T>> outcome(node_.loop);
   offload(
       workers_.unheld(), Lane::kProof,
       [work, &store = workers_.gate().behind(), file] { return work(store, file); }, outcome);
@@ -181,8 +190,7 @@ Task<> StoreProof::part_from(Identity stranger, Revision anchored) {
   const bool is_copy = co_await has_other_etcd(node_, stranger);
   if (!is_copy) co_return;
   for (const Identity& helper : copied.helpers) {
-    const KvTransaction removal{
-        {{std::string(keys::kAnchor), anchored}}, {}, {keys::alive(helper.incarnation)}};
+    const KvTransaction removal{{{keys::anchor(), anchored}}, {}, {keys::alive(helper.incarnation)}};
     const Result<KvOutcome> outcome = co_await node_.transact(removal);
     if (!outcome || !outcome->won) co_return;
   }
@@ -230,7 +238,7 @@ Task<> StoreProof::attempt() {
     co_await part_from(*verdict.unknown_to, anchor.modified);
   } else if (verdict.denied_by) {
     unanswered_since_.reset();
-    if (!std::exchange(was_denied_, true)) {
+    if (!std::exchange(has_told_why_, true)) {
       spdlog::error(
           "not joining, since the helper at {} has another key; give each pool its own prefix in etcd",
           verdict.denied_by->address);
@@ -248,13 +256,13 @@ Task<> StoreProof::attempt() {
 
 Task<Result<>> StoreProof::write(uint64_t file) {
   const Instant began = node_.loop.now();
-  const Inbox<Result<>> writing = in_store(leave_file, file);
+  const Inbox<Result<uint64_t>> writing = in_store(leave_file, file);
   for (;;) {
-    const std::optional<Result<>> left = co_await writing.within(kJoinPatience);
+    const std::optional<Result<uint64_t>> left = co_await writing.within(kJoinPatience);
     write_time_ = std::min(node_.loop.now() - began, kLongestWrite);
     store_fails_ = !left || !*left;
     if (!store_fails_) works_for_others_ = 0;
-    if (left) co_return *left;
+    if (left) co_return left->map([this](uint64_t store) { store_ = store; });
     const Error silence{Code::kTimeout, "it does not answer"};
     co_await join_if_all_fail(silence);
   }
@@ -344,7 +352,18 @@ Task<StoreProof::Verdict> StoreProof::show(uint64_t file) {
 }
 
 Task<> StoreProof::become_anchor(Revision replaced) {
-  const std::string key(keys::kAnchor);
+  // A helper that has not drained may hold blocks for its store, and would give them up on this one's word.
+  for (const auto& [id, entry] : node_.directory.helpers()) {
+    if (id == node_.self.id || entry.state == HelperState::kLost || entry.store == 0 || entry.store == store_)
+      continue;
+    if (!std::exchange(has_told_why_, true))
+      spdlog::error(
+          "not joining, since helper '{}' had another store. Use that store, or drain or forget that helper "
+          "first",
+          id);
+    co_return;
+  }
+  const std::string key = keys::anchor();
   const HelperEntry own{.identity = node_.self, .wire_version = kWireVersion};
   const KvTransaction change{.unchanged = {{key, replaced}}, .puts = {{key, serialize(own)}}};
   const Result<KvOutcome> outcome = co_await node_.transact(change);

@@ -24,6 +24,7 @@ class StoreProof {
 
   // The anchor whose store this helper has shown itself to have, if any.
   [[nodiscard]] Incarnation anchor() const { return anchor_; }
+  [[nodiscard]] uint64_t store() const { return store_; }  // As in HelperEntry, once it has an anchor.
   // A helper joins without its proof if its fellows' store fails too, since it can still hold blocks.
   [[nodiscard]] bool may_join() const;
   // Set once it is certain that this helper has another store.
@@ -69,14 +70,16 @@ class StoreProof {
   Task<> find_for(FindProof request, Caller caller);
   Task<> part_from(Identity stranger, Revision anchored);
   Task<> try_for_askers();
-  Inbox<Result<>> in_store(Result<> (*work)(Store&, uint64_t), uint64_t file);
+  template <class T>
+  Inbox<Result<T>> in_store(Result<T> (*work)(Store&, uint64_t), uint64_t file);
 
   Node& node_;
   HeldWorkers& workers_;
   Incarnation anchor_{};
+  uint64_t store_ = 0;
   bool ever_proved_ = false;
   bool put_off_ = false;
-  bool was_denied_ = false;
+  bool has_told_why_ = false;   // It does not join.
   bool store_fails_ = false;    // At its last write.
   int works_for_others_ = 0;    // Looks in a row, since then.
   std::vector<Caller> askers_;  // They share one try of this helper's store.

@@ -88,11 +88,14 @@ Result<Epoch> head_in_folder(RunFolder& store, const RunId& run) {
   return has_past ? first_epoch(store, run, is_closed) : head;
 }
 
-// `link` is the highest that is aside.
-Result<bool> has_anothers_files_aside(Store& store, const RunId& run, const Epoch& link) {
-  return is_earlier_copy(store, run, link.opening()).and_then([&](bool is_copy) {
-    return is_copy ? has_files_aside(store, run) : false;
-  });
+// True if the folder has the snapshot that the opening began with, and cannot have gone on by itself.
+Result<bool> has_lost_links(Store& store, const RunId& run, uint64_t highest, const Opening& opening) {
+  return read_file<Epoch>(store, layout::epoch(run, highest), FileKind::kEpoch)
+      .and_then([&](const Epoch& head) {
+        return head.parked() || head.opening().is_resumption()
+                   ? false
+                   : has_file(store, layout::ledger(run, opening.number - 1));
+      });
 }
 
 // Readers and listings go by these. The snapshot may have been written while the folder was away.
@@ -167,14 +170,16 @@ Result<StoredRun> read_run(Store& store, const RunId& run) {
   }
   Result<Epoch> later = highest_link(store, aside(id, layout::epoch_folder(id)));
   if (!later) return fail(later.error());
-  if (!stored.is_removed() && stored.head.parked()) {
+  if (!stored.is_removed()) {
+    const Result<bool> is_anothers = is_earlier_copy(store, id, later->opening());
+    if (!is_anothers) return fail(is_anothers.error());
     // A parked run's successor is created in its own folder.
-    const Result<bool> is_copy =
-        later->number > stored.head.number ? true : has_anothers_files_aside(store, id, *later);
-    if (!is_copy) return fail(is_copy.error());
-    if (*is_copy) note_copy();
+    Result<bool> is_barred = stored.head.parked() && later->number > stored.head.number;
+    if (stored.head.parked() && *is_anothers && !*is_barred) is_barred = has_files_aside(store, id);
+    if (!is_barred) return fail(is_barred.error());
+    if (!*is_barred && (*is_anothers || later->number <= stored.head.number)) return stored;
+    if (*is_barred) note_copy();
   }
-  if (!stored.is_removed() && later->number <= stored.head.number) return stored;
   stored.head = std::move(*later);
   if (stored.is_removed()) return stored;
   std::ignore = bring_back(store, id);  // Or else an assembler does.
@@ -185,15 +190,17 @@ Result<bool> is_earlier_copy(Store& store, const RunId& run, const Opening& open
   if (!opening.is_resumption()) return false;
   const auto is_foreign = [&](uint64_t number) {
     return read_file<Epoch>(store, layout::epoch(run, number), FileKind::kEpoch).map([&](const Epoch& link) {
-      const Opening found = link.opening();
-      return found.number != opening.number || (opening.id != ConfigId{} && found.id != opening.id);
+      return !opening.may_be(link.opening());
     });
   };
   Result<bool> foreign = is_foreign(opening.number);
   if (!foreign && foreign.error().code == Code::kNotFound) {
     foreign = list_numbered(store, layout::epoch_folder(run)).and_then([&](const auto& links) {
       const auto next = links.lower_bound(opening.number);
-      return next == links.end() ? Result<bool>(true) : is_foreign(next->first);
+      if (next != links.end()) return is_foreign(next->first);
+      return links.empty()
+                 ? true
+                 : has_lost_links(store, run, links.rbegin()->first, opening).map(std::logical_not());
     });
   }
   return !foreign && is_damage(foreign.error()) ? false : foreign;

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/async/side_by_side.hpp"
 #include "common/env/address.hpp"
+#include "common/store/results.hpp"
 #include "helper/ledger/ask_members.hpp"
 #include "helper/ledger/bequest.hpp"
 #include "helper/ledger/chain.hpp"
@@ -12,17 +14,20 @@ namespace tp {
 namespace {
 
 constexpr Duration kStrangerPatience = 300ms;
+constexpr Duration kPatienceAfterAMove = 20s;
 constexpr Duration kOtherEtcdPatience = 2s;
 
 // On a machine that is up, a process that has ended refuses the connection. Elsewhere silence shows nothing,
-// so a helper at another address cannot stand for a member that this etcd has never seen it follow.
-bool may_be_paused(const Node& node, const Identity& member, bool has_moved) {
+// so a helper at another address cannot stand for a member that this etcd has never seen it follow. But
+// after a real move the old addresses stay silent for ever.
+bool may_be_paused(const Node& node, const Members& members, const Identity& member, bool has_moved) {
   const auto shares_host = [&](const Identity& other) {
     return host_of(other.address) == host_of(member.address);
   };
   if (shares_host(node.self) ||
       std::ranges::any_of(node.directory.ring(), shares_host, &HelperEntry::identity))
     return true;
+  if (node.loop.now() >= members.started() + kPatienceAfterAMove) return false;
   const HelperEntry* heir = node.directory.helper(member.id);
   if (heir != nullptr && heir->state == HelperState::kLost) return false;
   // Its fellows' folders may have come along with this helper's, and not have joined yet.
@@ -32,7 +37,7 @@ bool may_be_paused(const Node& node, const Identity& member, bool has_moved) {
 
 // The members that still have their incarnations, or may have, although this helper's etcd does not list
 // those.
-Task<std::vector<Identity>> find_strangers(Node& node, RunId run, Epoch epoch) {
+Task<std::vector<Identity>> find_strangers(Node& node, const Members& members, RunId run, Epoch epoch) {
   const bool has_moved = std::ranges::any_of(epoch.members, [&](const Identity& member) {
     return member.id == node.self.id && host_of(member.address) != host_of(node.self.address);
   });
@@ -51,7 +56,7 @@ Task<std::vector<Identity>> find_strangers(Node& node, RunId run, Epoch epoch) {
     const Answer<LedgerState> answer = co_await answers;
     const Identity& member = epoch.members[answer.from];
     if (answer.result && answer.result->standing == Standing::kIntact) strangers.push_back(member);
-    if (answer.result || !may_be_paused(node, member, has_moved)) continue;
+    if (answer.result || !may_be_paused(node, members, member, has_moved)) continue;
     const Code code = answer.result.error().code;
     if (code == Code::kTimeout) paused.push_back(member);
     // A link that has long been silent is closed at this end, which fails its calls too. A new one is not.
@@ -74,7 +79,7 @@ void drop_copies(Members& members, const RunId& run, uint64_t up_to) {
 // it is not merely late, or that the stranger's is another and has not merely been restored.
 Task<Result<>> check_for_strangers(Node& node, Members& members, RunId run, Epoch head) {
   if (has_living_member(node.directory, head)) co_return Result<>();
-  const std::vector<Identity> strangers = co_await find_strangers(node, run, head);
+  const std::vector<Identity> strangers = co_await find_strangers(node, members, run, head);
   if (strangers.empty()) co_return Result<>();
   const Identity& stranger = strangers.front();
   const bool is_foreign = co_await has_other_etcd(node, stranger);
@@ -129,25 +134,37 @@ Task<bool> has_its_votes(Node& node, RunRef run) {
   co_return (holding > 0 || has_living_member(node.directory, epoch)) && lacking <= epoch.failures;
 }
 
+Task<Result<>> give_up_copy(Node& node, Members& members, std::shared_ptr<Member> member) {
+  const CopyLife& life = member->life();
+  if (member->holds_votes() && life.stage == CopyStage::kSealed && !life.accepted) {
+    LedgerState state = member->state(UINT64_MAX);
+    LedgerPart copy{.run = member->run(),
+                    .epoch = member->epoch(),
+                    .published = state.published,
+                    .votes = std::move(state.votes),
+                    .last = state.last};
+    copy.visits = member->roster().visits();
+    const Result<> left = co_await node.in_store(Lane::kControl, bequeath, node.self.id, std::move(copy));
+    if (!left) co_return left;
+  } else if (member->acceptor().has_votes()) {
+    spdlog::warn("dropping the votes of {}, which has been removed from the store", to_string(member->run()));
+  }
+  members.handle(member, copy_event::Released{});
+  co_return Result<>();
+}
+
+Result<bool> has_another_copy(Store& store, const RunId& run, const Opening& opening) {
+  const Result<RunInfo> info = read_run_info(store, run);
+  if (!info) return is_damage(info.error()) ? Result<bool>(false) : fail(info.error());
+  return is_earlier_copy(store, run, opening);
+}
+
 // Its folder may be put back, so a helper keeps its votes for as long as it stays.
 Task<Result<>> let_go(Node& node, Members& members, RunId run) {
   for (const std::shared_ptr<Member>& member : members.of_run(run)) {
     if (member->life().is_over() || (member->acceptor().has_votes() && !node.draining())) continue;
-    const CopyLife& life = member->life();
-    if (member->holds_votes() && life.stage == CopyStage::kSealed && !life.accepted) {
-      LedgerState state = member->state(UINT64_MAX);
-      LedgerPart copy{.run = run,
-                      .epoch = member->epoch(),
-                      .published = state.published,
-                      .votes = std::move(state.votes),
-                      .last = state.last};
-      copy.visits = member->roster().visits();
-      const Result<> left = co_await node.in_store(Lane::kControl, bequeath, node.self.id, std::move(copy));
-      if (!left) co_return left;
-    } else if (member->acceptor().has_votes()) {
-      spdlog::warn("dropping the votes of {}, which has been removed from the store", to_string(run));
-    }
-    members.handle(member, copy_event::Released{});
+    const Result<> left = co_await give_up_copy(node, members, member);
+    if (!left) co_return left;
   }
   Error why = removed_error(run);
   co_return co_await disown(node, std::move(run), std::move(why));
@@ -155,6 +172,7 @@ Task<Result<>> let_go(Node& node, Members& members, RunId run) {
 
 Task<Result<>> take_epoch(Node& node, Members& members, RunId run, Epoch stored,
                           std::optional<RunEntry> entry) {
+  if (!node.directory.run(run)) members.go_by(run, stored);
   const Result<> is_ours = co_await check_ours(node, members, run, stored);
   if (!is_ours && is_ours.error().code == Code::kConflict)
     co_return co_await disown(node, run, is_ours.error());
@@ -228,6 +246,21 @@ Task<Result<>> take_in(Node& node, Members& members, RunEntry stored) {
   RunId run = stored.declaration.id;
   Epoch head = stored.ledger;
   return take_epoch(node, members, std::move(run), std::move(head), std::move(stored));
+}
+
+Task<> settle_doubts(Node& node, Members& members) {
+  constexpr size_t kLooksAtOnce = 8;
+  const Copies copies = members.doubted();
+  const auto settle = [&](size_t index) -> Task<> {
+    const std::shared_ptr<Member>& copy = copies[index];
+    if (copy->decided() == nullptr) co_return;
+    const Result<bool> is_abandoned =
+        co_await node.in_store(Lane::kControl, has_another_copy, copy->run(), copy->decided()->opening());
+    if (is_abandoned == false) members.trust(*copy);
+    if (is_abandoned == true && node.draining() && std::ranges::count(members.doubted(), copy) > 0)
+      co_await give_up_copy(node, members, copy);
+  };
+  co_await side_by_side(node.loop, copies.size(), kLooksAtOnce, settle);
 }
 
 Task<Result<>> post_hint(Node& node, RunId run) {

@@ -26,6 +26,10 @@ Task<Result<>> look_up(Node& node, Members& members, RunId run);
 // The same for a run that has just been read from the store.
 Task<Result<>> take_in(Node& node, Members& members, RunEntry stored);
 
+// Trusts the doubted copies whose chain the store has. The others stay until the helper drains, since their
+// folders may be put back.
+Task<> settle_doubts(Node& node, Members& members);
+
 // Makes etcd's hint name the directory's epoch, notes in it that the run is to be closed, or removes it. Each
 // succeeds if the hint has changed meanwhile.
 Task<Result<>> post_hint(Node& node, RunId run);

@@ -14,6 +14,13 @@ Task<> free_by_degrees(Loop& loop, Acceptor spent) {
   while (spent.shed(Acceptor::kRegistersAtOnce)) co_await sleep(loop, 1ms);
 }
 
+// False if the copy would outrank the epoch, and is not known to be of its chain.
+bool fits(const Member& copy, const Epoch& epoch) {
+  const Epoch* known = copy.decided();
+  return known == nullptr || known->number < epoch.number || known->opening().may_be(epoch.opening()) ||
+         copy.epoch().opening().may_be(epoch.opening());
+}
+
 }  // namespace
 
 Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) {
@@ -68,6 +75,11 @@ Task<> Members::recover() {
   co_await side_by_side(node_.loop, entries.size(), kReadsAtOnce, recover_one);
   node_.count("ledgers_recovered", members_.size());
   recovered_ = true;
+  for (const std::shared_ptr<Member>& member : all()) {
+    if (member->standing() != Standing::kIntact) doubt(*member);
+    if (const RunRef entry = node_.directory.run(member->run()))
+      trust_those_fitting(member->run(), entry->ledger);
+  }
   for (const std::shared_ptr<Member>& member : all()) {
     if (member->standing() != Standing::kIntact) handle(member, copy_event::Stopped{});
     if (const std::optional<Epoch> epoch = newest(member->run())) learn(member->run(), *epoch);
@@ -142,7 +154,7 @@ Copies Members::of_run(const RunId& run) const {
   Copies found;
   for (auto it = members_.lower_bound({run, ConfigId{}}); it != members_.end() && it->first.first == run;
        ++it) {
-    if (is_whole(*it->second)) found.push_back(it->second);
+    if (is_whole(*it->second) && !doubted_.contains(it->first)) found.push_back(it->second);
   }
   return found;
 }
@@ -167,6 +179,7 @@ void Members::handle(const std::shared_ptr<Member>& member, const CopyEvent& eve
   if (member->life().stage == CopyStage::kGone && copy_of(member->run(), member->config()) == member) {
     constexpr size_t kMostDropped = 16'384;
     members_.erase({member->run(), member->config()});
+    doubted_.erase({member->run(), member->config()});
     if (of_run(member->run()).empty()) recent_digests_.forget_latest(member->run());
     if (dropped_.insert(member->config()).second) dropped_by_age_.push_back(member->config());
     for (; dropped_.size() > kMostDropped; dropped_by_age_.pop_front())
@@ -175,7 +188,38 @@ void Members::handle(const std::shared_ptr<Member>& member, const CopyEvent& eve
   if (effect == CopyEffect::kChanged) notify(member->run());
 }
 
+void Members::doubt(const Member& copy) {
+  if (copy.decided() != nullptr && copy.decided()->opening().is_resumption())
+    doubted_.emplace(copy.run(), copy.config());
+}
+
+void Members::trust(const Member& copy) {
+  if (doubted_.erase({copy.run(), copy.config()}) > 0) notify(copy.run());
+}
+
+void Members::trust_those_fitting(const RunId& run, const Epoch& epoch) {
+  for (auto next = doubted_.lower_bound({run, ConfigId{}}); next != doubted_.end() && next->first == run;) {
+    if (const Member& copy = *members_.at(*next++); fits(copy, epoch)) trust(copy);
+  }
+}
+
+void Members::go_by(const RunId& run, const Epoch& epoch) {
+  for (const std::shared_ptr<Member>& copy : of_run(run)) {
+    if (fits(*copy, epoch)) continue;
+    doubt(*copy);
+    notify(run);
+  }
+  trust_those_fitting(run, epoch);
+}
+
+Copies Members::doubted() const {
+  Copies found;
+  for (const auto& name : doubted_) found.push_back(members_.at(name));
+  return found;
+}
+
 void Members::learn(const RunId& run, const Epoch& epoch) {
+  trust_those_fitting(run, epoch);
   const copy_event::Learned event{epoch};
   for (const std::shared_ptr<Member>& member : of_run(run)) handle(member, event);
   node_.directory.learn(run, event.epoch);
@@ -184,6 +228,7 @@ void Members::learn(const RunId& run, const Epoch& epoch) {
 void Members::follow_directory(const RunId& run) {
   const RunRef entry = node_.directory.run(run);
   if (!entry) return;
+  go_by(run, entry->ledger);
   for (const std::shared_ptr<Member>& member : of_run(run))
     handle(member, copy_event::Learned{entry->ledger});
 }

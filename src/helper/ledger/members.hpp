@@ -50,7 +50,18 @@ class Members {
   // a sealed one, and for every run after recovery.
   void observe(std::function<void(const RunId&)> observer) { observers_.push_back(std::move(observer)); }
 
+  // A run's folder may be restored from a backup, and its chain then go on with numbers that were used
+  // before. So a copy from another opening than the epoch that the pool goes by, or from the disk, is doubted
+  // until something shows its chain to be the run's. Meanwhile of_run() leaves it out, and it teaches nobody.
+  void go_by(const RunId& run, const Epoch& epoch);
+  [[nodiscard]] Copies doubted() const;
+  void trust(const Member& copy);
+
+  [[nodiscard]] Instant started() const { return started_; }
+
  private:
+  void doubt(const Member& copy);
+  void trust_those_fitting(const RunId& run, const Epoch& epoch);
   Task<> recover();
   Task<> recover_entry(Journal::EntryId entry);
   Task<> retry_writes();
@@ -80,6 +91,8 @@ class Members {
 
   Node& node_;
   Journal& journal_;
+  std::set<std::pair<RunId, ConfigId>> doubted_;
+  Instant started_ = node_.loop.now();
   bool recovered_ = false;
   bool is_closed_ = false;
   bool is_listed_ = false;

@@ -69,7 +69,7 @@ void Directory::apply(const KvUpdate& update) {
   helpers_changed_ = revoked_changed_ = update.reset;
   for (const KvChange& change : update.changes) {
     if (change.key == keys::kBarrier) continue;
-    if (change.key == keys::kAnchor) {
+    if (change.key == keys::anchor()) {
       anchor_ =
           parse<HelperEntry>(change).value_or(HelperEntry{.modified = change.value ? change.modified : 0});
       continue;

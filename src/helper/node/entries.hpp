@@ -4,7 +4,7 @@
 //   pool/alive/INCARNATION     under the helper's lease
 //   pool/ledgers/NAME/RUN/UID  RunEntry, until the run has been parked for a while. Only a hint
 //   pool/barrier               written by a helper that must know that its watch has caught up
-//   pool/anchor                HelperEntry of the helper whose store counts as the pool's
+//   pool/anchor/WIRE           HelperEntry of the helper whose store counts as the pool's
 //   pool/failures              FailuresEntry, unless the pool has always been set to bear one
 //   pool/revoked/TOKEN         empty; the token with this id is revoked
 //   history                    changed by a helper that finds etcd emptied or restored
@@ -30,7 +30,9 @@ struct HelperEntry {
   Incarnation anchor{};              // The helper whose store this one has shown itself to have.
   std::vector<Incarnation> former;   // Its last few.
   std::vector<Incarnation> awaited;  // Others that ledgers had under its id when it was forgotten.
-  MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version, anchor, former, awaited)
+  uint64_t store =
+      0;  // A hash of the ids of the store that it, or else a former one, was last proved to have.
+  MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version, anchor, former, awaited, store)
 
   // The entry may be from a backup, and older than a member that has its id.
   [[nodiscard]] bool gives_up(Incarnation member) const {
@@ -71,7 +73,6 @@ constexpr std::string_view kAlive = "pool/alive/";
 constexpr std::string_view kRuns = "pool/ledgers/";
 constexpr std::string_view kEarlierRuns = "pool/runs/";  // Then NAME/RUN, before release 0.3.0.
 constexpr std::string_view kBarrier = "pool/barrier";
-constexpr std::string_view kAnchor = "pool/anchor";
 constexpr std::string_view kFailures = "pool/failures";
 constexpr std::string_view kRevoked = "pool/revoked/";
 
@@ -79,6 +80,8 @@ inline std::string helper(const HelperId& id) { return std::string(kHelpers) + i
 inline std::string alive(Incarnation incarnation) {
   return fmt::format("{}{:016x}", kAlive, static_cast<uint64_t>(incarnation));
 }
+// Helpers of two releases cannot ask each other, and would take one key from each other for ever.
+inline std::string anchor() { return fmt::format("pool/anchor/{}", kWireVersion); }
 inline std::string mark(uint64_t number) { return fmt::format("marks/{:016x}", number); }
 inline std::string run(const RunId& id) {
   return fmt::format("{}{}/{:016x}", kRuns, layout::home_folder(id), static_cast<uint64_t>(id.uid));

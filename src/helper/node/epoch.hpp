@@ -27,6 +27,9 @@ struct Opening {
 
   // Before its first opening, a run has nothing to copy.
   [[nodiscard]] bool is_resumption() const { return number > 1; }
+  [[nodiscard]] bool may_be(const Opening& other) const {
+    return number == other.number && (id == other.id || id == ConfigId{} || other.id == ConfigId{});
+  }
 };
 
 // Stored as FileKind::kEpoch. Its first three fields are those of EpochLink. Epoch 0 is parked and empty.

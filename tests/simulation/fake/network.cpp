@@ -20,7 +20,7 @@ Undo keep_in(std::list<T>& list, T item) {
 }
 
 std::string describe(const Frame& frame) {
-  constexpr std::array kKinds{"request", "reply", "error", "progress"};
+  constexpr std::array kKinds{"request", "reply", "error", "progress", "is awaited"};
   std::ostringstream head;
   head << parse_msgpack(frame.head.span()).get();
   std::string text = head.str();  // Relays pass on etcd's values, which are not text.

@@ -1,0 +1,12 @@
+# An abandoned epoch ended a restored run
+
+**Found by** a tester of upgrades and restores. An idle run was restored from a backup and went on. A helper then restarted, the ledger was taken for parked at a snapshot that did not exist, and seven saved blocks were gone.
+
+**Cause.** A restored chain uses epoch numbers again. The tombstone of the abandoned attempt came back from the journal, and outranked the live epoch by its number.
+
+**Fix.** Numbers are compared only within one opening. A copy from the disk, or from another opening than the pool's, teaches nobody until an epoch or the store shows its chain to be the run's. Otherwise it waits, and is given up at the drain. A link that is aside must belong to the folder too.
+Numbers that never recur would need a file outside each run's folder for good, and a restore of the whole store would undo that as well.
+
+**Test.** `test_a_helper_that_knows_an_abandoned_attempt_leaves_a_restored_run_alone` in `tests/cli/test_swapped_runs.py`.
+
+**Cost.** Two or three reads every 2 s for each abandoned copy, until its helper drains.
