@@ -1,9 +1,11 @@
-# Busy after in doubt
+# BUSY followed IN_DOUBT
 
-**Found by** a tester of open leads.
+**Found** by a tester of open leads. A connection whose writer another had taken further was cut off as it asked where its step was.
 
-**How it shows.** `end` can give IN_DOUBT and then BUSY for a saved step, if another connection has taken its writer further. The first connection was cut off for 6 s as it asked where its writer stood.
+**Cause.** That IN_DOUBT left no note in the rank's history.
 
-**Cause.** The session answers IN_DOUBT there without a note in `History`, which then refuses the next attempt.
+**Fix.** Every IN_DOUBT of an ending does.
 
-**Not fixed.** It has no test yet.
+**Test.** `test_a_step_that_was_in_doubt_is_never_busy`.
+
+**Cost.** None.

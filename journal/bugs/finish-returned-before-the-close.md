@@ -4,8 +4,8 @@
 
 **Cause.** A writer left once its last step was published, and the pool closed the run afterwards.
 
-**Fix.** A helper holds that answer back until the store has the mark, for at most a second. If closing takes longer, as with a paused member, `finish` still returns first.
+**Fix.** A helper holds that answer back until the store has the mark, for at most a second. If closing takes longer, as with a paused member, the answer says so, and the writer asks again, as it does while steps are being published: for up to 10 s without headway.
 
-**Test.** `test_a_run_can_be_renamed_as_soon_as_it_is_finished` in `tests/cli/test_reused_names.py`.
+**Test.** `test_a_run_can_be_renamed_as_soon_as_it_is_finished` in `tests/cli/test_reused_names.py`, and `test_finish_waits_for_a_slow_close`.
 
 **Cost.** `finish` takes as long as the closing does.

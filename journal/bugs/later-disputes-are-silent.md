@@ -1,9 +1,11 @@
-# Later disputes are silent
+# Later disputes were silent
 
-**Found by** a tester of the writers.
+**Found** by a tester of the writers. After a connection had reported one, later steps lost a scalar or their time with no error. Nor was any reported once the run was closed.
 
-**How it shows.** A connection reports only its first dispute, so later steps lose a disputed scalar or time in silence. Neither `flush` nor `close` fails for them.
+**Cause.** A connection told of only one, the roster kept only the latest, and closing dropped that.
 
-**Cause.** A connection that has reported one dispute takes no note of another.
+**Fix.** A process tells of each once. The roster keeps the latest 16, and so does a closed run's snapshot, which answers writers that leave later. A process that has ended before its step is complete cannot be told.
 
-**Not fixed.** `test_a_second_disputed_scalar_is_reported_too` is expected to fail.
+**Test.** `tests/client/test_disputed_scalar.py`.
+
+**Cost.** Leaving a closed run costs a look at its snapshot, which ranks share. Leaving a run that is being closed waits for that.

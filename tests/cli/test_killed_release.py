@@ -343,3 +343,9 @@ def test_votes_that_the_release_gave_up_with_its_etcd_do_not_replace_later_ones(
     with unpacked(tmp_path, "wiped") as cluster:
         upgrade(cluster, *OLD)
         assert_is_whole(cluster)
+
+
+def test_a_step_that_the_release_refused_is_published_with_no_writer(tmp_path):
+    with unpacked(tmp_path, "stuck", "78f7a6a") as cluster:
+        cluster.start(*OLD)
+        assert (tidepool.results(cluster.store)["wide"].wait(0, timeout=30)["e"][...] == 1).all()

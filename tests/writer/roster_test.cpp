@@ -80,10 +80,11 @@ TEST(Roster, OneThatWorkersHaveFilledStillKeepsProgramsApart) {
   EXPECT_THAT(roster.roll({rival}).contested, testing::ElementsAre(1));
 }
 
-TEST(Roster, TheLatestRemarkOutlastsMergingAndIdling) {
+TEST(Roster, TheLatestRemarksOutlastMergingAndIdling) {
   const Visit latest{.remark = StepRemark{5, "two times"}};
   const Roster merged = roster_of({latest, {.remark = StepRemark{3, "two cycles"}}, latest});
-  EXPECT_EQ(roster_of(keep_while_idle(merged.visits())).remark(), latest.remark);
+  EXPECT_EQ(roster_of(keep_while_idle(merged.visits())).remarks(),
+            (std::set<StepRemark>{{3, "two cycles"}, {5, "two times"}}));
 }
 
 TEST(Roster, ASnapshotWithTheVisitsOfVersion02Opens) {

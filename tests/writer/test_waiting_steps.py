@@ -8,6 +8,7 @@ import time
 import pytest
 
 import tidepool
+from support.bucket import serve_bucket
 from support.sized_runs import KIB, MIB
 from support.writing import paused, published
 
@@ -74,3 +75,14 @@ with tidepool.connect(sys.argv[1]) as pool, pool.open("exited", writer=0, writer
     step.put("residual", 0.1)
     sys.exit(0)""", shared_pool.file], capture_output=True, text=True, timeout=60)
     assert job.returncode != 0 and "begun but never ended" in job.stderr
+
+
+def test_finish_waits_for_a_slow_close(make_pool, connect, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        sim = connect(make_pool(3, "--store", bucket.location).file).open("jet", writer=0, writers=1)
+        sim.step(0).submit()
+        tidepool.results(bucket.location)["jet"].wait(0, timeout=30)
+        until = time.monotonic() + 4
+        bucket.refuses = lambda key: "/ledgers/" in key and time.monotonic() < until
+        sim.finish(0)
+        assert any(key.endswith("/closed") for key in list(bucket.objects))

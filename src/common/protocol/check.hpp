@@ -82,7 +82,7 @@ struct RunProgress {
   StepIndex published = 0;
   std::string problem;  // Why step `published`, which is complete, is not published.
   bool problem_is_permanent = false;
-  StepRemark remark;  // The latest.
+  std::set<StepRemark> remarks;  // The latest few.
 
   StepIndex incomplete = 0;  // The first step that lacks a block.
   SlotSet lacking;
@@ -95,8 +95,9 @@ struct RunProgress {
   // In a run of whole steps: the numbers of steps `incomplete` and `published`, if a writer has ended them.
   std::optional<int64_t> incomplete_number;
   std::optional<int64_t> problem_number;
-  MSGPACK_DEFINE(state, published, problem, problem_is_permanent, remark, incomplete, lacking, overtaken,
-                 has_open_steps, refused_from, roll, last, end, incomplete_number, problem_number)
+  bool is_closing = false;  // It has ended, and the store has yet to say so.
+  MSGPACK_DEFINE(state, published, problem, problem_is_permanent, remarks, incomplete, lacking, overtaken,
+                 has_open_steps, refused_from, roll, last, end, incomplete_number, problem_number, is_closing)
 
   // True if a step lacks a block although the run has come that far, or is to.
   [[nodiscard]] bool has_gap() const {

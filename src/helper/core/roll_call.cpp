@@ -27,7 +27,7 @@ RunProgress read_member(const Declaration& declaration, const Member& member, co
   RunProgress progress{.published = ledger.published(),
                        .problem = member.notes().problem.message,
                        .problem_is_permanent = member.notes().problem.permanent,
-                       .remark = member.roster().remark(),
+                       .remarks = member.roster().remarks(),
                        .has_open_steps = ledger.has_votes(),
                        .last = member.last(),
                        .end = ledger.end()};
@@ -60,8 +60,7 @@ RunProgress merge(const std::vector<RunProgress>& answers, size_t quorum) {
   for (const RunProgress& answer : answers) {
     merged.has_open_steps |= answer.has_open_steps && answer.published == merged.published;
     merged.end = std::max(merged.end, answer.end);
-    if (!answer.remark.message.empty() && answer.remark.step >= merged.remark.step)
-      merged.remark = answer.remark;
+    merged.remarks.insert(answer.remarks.begin(), answer.remarks.end());
     if (answer.incomplete != merged.incomplete) continue;
     merged.lacking.keep_only(answer.lacking);
     if (!merged.incomplete_number) merged.incomplete_number = answer.incomplete_number;

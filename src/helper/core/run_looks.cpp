@@ -21,6 +21,16 @@ Result<StepIndex> read_end(Store& store, const RunId& id, StepIndex last) {
   return is_right ? last + 1 : count_published(store, id);
 }
 
+// A damaged snapshot must not keep writers from hearing that their run is closed.
+std::set<StepRemark> read_remarks(Store& store, const RunId& id) {
+  std::set<StepRemark> remarks;
+  const StoredSnapshot stored = read_newest_snapshot(store, id).value_or(StoredSnapshot());
+  for (const Visit& visit : stored.snapshot.visits) {
+    if (visit.remark) remarks.insert(*visit.remark);
+  }
+  return remarks;
+}
+
 Result<RunMarks> read_run_marks(Store& store, const LookAtRun& request) {
   const RunId& id = request.run;
   if (!request.with_marks) {
@@ -39,7 +49,15 @@ Result<RunMarks> read_run_marks(Store& store, const LookAtRun& request) {
   if (!finished) return fail(finished.error());
   const Result<StepIndex> end = *finished && request.last ? read_end(folder, id, *request.last) : 0;
   if (!end && is_removal(end.error())) return RunMarks();
-  return end.map([&](StepIndex past) { return RunMarks{true, info->owner, *closed, *finished, past}; });
+  return end.map([&](StepIndex past) {
+    return RunMarks{true,
+                    info->owner,
+                    *closed,
+                    *finished,
+                    past,
+                    false,
+                    *closed ? read_remarks(folder, id) : std::set<StepRemark>()};
+  });
 }
 
 }  // namespace

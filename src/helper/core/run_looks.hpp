@@ -14,7 +14,8 @@ struct RunMarks {
   bool is_finished = false;
   StepIndex end = 0;  // Past its last published step, if it is finished and the look names a last step.
   bool is_earlier_copy = false;  // If the look names an opening, and has no marks.
-  MSGPACK_DEFINE(is_there, owner, is_closed, is_finished, end, is_earlier_copy)
+  std::set<StepRemark> remarks;  // If it is closed.
+  MSGPACK_DEFINE(is_there, owner, remarks, is_closed, is_finished, end, is_earlier_copy)
 };
 
 struct LookAtRun {

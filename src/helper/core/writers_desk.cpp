@@ -24,8 +24,10 @@ bool has_ended(const RunProgress& progress) {
 Result<RunProgress> progress_of(const RunMarks& stored, const RunId& id, const Principal& who) {
   if (!stored.is_there) return RunProgress{.state = State::kRemoved};
   return check_owner(id.name, stored.owner, who).map([&] {
-    if (stored.is_finished) return RunProgress{.state = State::kFinished, .end = stored.end};
-    return RunProgress{.state = stored.is_closed ? State::kClosed : State::kAsleep};
+    if (stored.is_finished)
+      return RunProgress{.state = State::kFinished, .remarks = stored.remarks, .end = stored.end};
+    return RunProgress{.state = stored.is_closed ? State::kClosed : State::kAsleep,
+                       .remarks = stored.remarks};
   });
 }
 
@@ -89,7 +91,8 @@ Task<> WritersDesk::serve(RunId id) {
         scope_.spawn(answer_from_store(request, caller));
         continue;
       }
-      if (progress && (has_ended(*progress) || finished_.contains(id)) && request.visit.leaving) {
+      if (progress && (has_ended(*progress) || progress->state == State::kClosed || finished_.contains(id)) &&
+          request.visit.leaving) {
         scope_.spawn(answer_once_closed(id, caller, *progress));
         continue;
       }
@@ -119,13 +122,17 @@ Task<> WritersDesk::answer_from_store(CheckRun request, Caller caller) {
   answer(request, caller, progress);
 }
 
-// A writer that hears of the end may move the folder at once, which should then have all of the run.
+// A writer that hears of the end may move the folder at once, which should then have all of the run. Only
+// then are all remarks known, too.
 Task<> WritersDesk::answer_once_closed(RunId id, Caller caller, RunProgress progress) {
   for (const Instant limit = node_.loop.now() + kFinishTime; node_.loop.now() < limit;) {
     co_await sleep(node_.loop, kLookAgain);
     const Inbox<Result<RunMarks>> looking = looks_.look({id, true});
     const std::optional<Result<RunMarks>> found = co_await looking.until(limit);
-    if (!found || !*found || !(*found)->is_there || (*found)->is_closed) break;
+    if (!found) break;
+    if (*found) progress.remarks.insert((*found)->remarks.begin(), (*found)->remarks.end());
+    progress.is_closing = *found && (*found)->is_there && !(*found)->is_closed;
+    if (!progress.is_closing) break;
   }
   caller.reply(progress);
 }

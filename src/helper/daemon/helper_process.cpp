@@ -16,6 +16,7 @@
 #include "helper/daemon/late_store.hpp"
 #include "helper/daemon/owner_desk.hpp"
 #include "helper/daemon/restart.hpp"
+#include "helper/daemon/retrial.hpp"
 #include "helper/daemon/revocations.hpp"
 #include "helper/daemon/stop_signals.hpp"
 #include "helper/disk/segment_journal.hpp"
@@ -138,6 +139,8 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   upkeep::Visitor visitor(helper.node(), helper.users());
   helper.on_upkeep_due(std::bind_front(&upkeep::Dean::note_published, &dean));
   helper.report_upkeep_waits(std::bind_front(&upkeep::Dean::waits, &dean));
+  Scope retrial;
+  retrial.spawn(retry_refused_steps(helper.node()));
   bool leaving = false;
   Scope scope;
   const auto drain = [&] {

@@ -245,7 +245,7 @@ Task<Result<Epoch>> Handover::put_away(Epoch next, MergedLedger ledger) {
     next.kind = EpochKind::kClosed;
     next.is_half_closed = false;
   }
-  if (next.closed()) ledger.visits.clear();
+  if (next.closed()) std::erase_if(ledger.visits, [](const Visit& visit) { return !visit.remark; });
   if (terms_.aim == Aim::kRest) ledger.visits = keep_while_idle(std::move(ledger.visits));
   if (ledger.problem.at_fault.empty() && !ledger.problem.permanent && !ledger.problem.is_damage)
     ledger.problem = {};  // Its folder is away.

@@ -3,6 +3,7 @@
 namespace tp {
 namespace {
 
+constexpr size_t kMostRemarks = 16;  // Each goes into every answer to a writer.
 // Past these two, only visits that tell of a seat are kept.
 constexpr size_t kMostWriters = 2 * size_t{kMaxBlocksPerStep};
 constexpr size_t kMostHandedOver = 32'768;
@@ -23,9 +24,10 @@ bool Roster::has_claim(const Seat& seat) const {
 
 bool Roster::note(Visit visit) {
   if (visit.remark) {
-    const bool is_later = remark_ < *visit.remark;
-    if (is_later) remark_ = std::move(*visit.remark);
-    return is_later;
+    if (remarks_.size() == kMostRemarks && *visit.remark < *remarks_.begin()) return false;
+    const bool is_new = remarks_.insert(std::move(*visit.remark)).second;
+    if (remarks_.size() > kMostRemarks) remarks_.erase(remarks_.begin());
+    return is_new;
   }
   const size_t limit = visit.seat && !has_claim(*visit.seat) ? kMostVisits : kMostWriters;
   if (writers_.size() >= limit && !writers_.contains(visit.writer)) return false;
@@ -63,7 +65,8 @@ Roll Roster::roll(const std::vector<Visit>& visitors) const {
 
 std::vector<Visit> Roster::visits() const {
   std::vector<Visit> visits;
-  if (!remark_.message.empty()) visits.push_back({.remark = remark_});
+  visits.reserve(remarks_.size());
+  for (const StepRemark& remark : remarks_) visits.push_back({.remark = remark});
   std::vector<const Visit*> others;
   std::set<std::pair<uint32_t, uint64_t>> claims;
   for (const auto& [writer, visit] : writers_) {

@@ -1,4 +1,4 @@
-// Which processes have a run open, who holds its seats, and the latest remark on a step. The order of the
+// Which processes have a run open, who holds its seats, and the latest remarks on steps. The order of the
 // visits makes no difference, so rosters are merged by noting each other's. No I/O.
 #pragma once
 
@@ -16,7 +16,7 @@ class Roster {
   bool note(Visit visit);
   // It covers the seats of these visitors.
   [[nodiscard]] Roll roll(const std::vector<Visit>& visitors) const;
-  [[nodiscard]] const StepRemark& remark() const { return remark_; }
+  [[nodiscard]] const std::set<StepRemark>& remarks() const { return remarks_; }
   [[nodiscard]] size_t size() const { return writers_.size(); }
   // For a handover. A very large roster leaves out some that have left and tell nothing of a seat.
   [[nodiscard]] std::vector<Visit> visits() const;
@@ -26,7 +26,7 @@ class Roster {
   [[nodiscard]] bool has_claim(const Seat& seat) const;
 
   std::map<uint64_t, Visit> writers_;
-  StepRemark remark_;
+  std::set<StepRemark> remarks_;
   uint64_t present_ = 0;
   uint64_t visits_ = 0;
   uint32_t seats_ = 0;

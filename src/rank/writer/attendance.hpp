@@ -20,7 +20,7 @@ class Attendance {
     StepIndex end = 0;
     StepNames names;
     bool has_seat = false;
-    std::optional<StepIndex> remarked;  // The user has heard of this step's disputed label,
+    std::optional<StepIndex> remarked;  // The user has heard of the disputes up to this step,
     std::optional<StepIndex> noticed;   // and of this one's gap.
     // A new block undoes these two.
     bool has_waited = false;  // It has left, and has given the pool its time to publish.

@@ -12,6 +12,9 @@ constexpr Duration kLongestPause = 8s;
 constexpr Duration kWatchTime = 50s;  // After its last block.
 constexpr Duration kOvertakingNoticeAfter = 30s;
 
+constexpr size_t kMostRemarkBytes = 1000;
+constexpr const char* kMoreRemarks = ". Later steps have disputes too";
+
 constexpr Duration kNoticePeriodForEachRank = 1s;
 constexpr Duration kLeastNoticePeriod = 1min;
 constexpr Duration kLongestNoticePeriod = 10min;
@@ -240,7 +243,7 @@ void Watch::judge(const CheckRun& question, const RunProgress& progress, Instant
     note_checked();
     return hang_up();
   }
-  if (!doom_) judge_remark(progress.remark);
+  for (const StepRemark& remark : progress.remarks) judge_remark(remark);
   if (question.visit.last) judge_end(*question.visit.last, progress);
   if (question.visit.leaving) return judge_leaving(progress);
   if (progress.state != State::kOpen) return;
@@ -248,20 +251,24 @@ void Watch::judge(const CheckRun& question, const RunProgress& progress, Instant
   if (!doom_ && (!blockage_ || blockage_->step < refused_from_)) judge_overtaking(progress, now);
 }
 
-// A connection hears of one, and a process of each only once.
+// A process hears of each only once.
 void Watch::judge_remark(const StepRemark& remark) {
-  if (remarked_ || remark.message.empty()) return;
+  if (doom_) return;
   const auto process = attendance_->lock();
   if (!launch_.is_judge && (remark.step < process->begin || remark.step >= process->end)) return;
-  if (std::exchange(process->remarked, remark.step) == remark.step) return;
-  remarked_ = true;
+  if (remark.step <= process->remarked) return;
+  process->remarked = remark.step;
   std::string text = fmt::format("in {} of {}, {}", process->names.of(declaration_, remark.step),
                                  to_string(declaration_.id), remark.message);
   // The step is published, and the job may have handled the error.
   if (launch_.is_judge) return notices_.push_back(std::move(text));
   // To refuse a later block for it would leave a gap, which holds up the whole run.
-  if (!failure_) failure_ = {Code::kInvalid, text};
-  untold_remark_ = std::move(text);
+  if (!failure_) {
+    failure_ = {Code::kInvalid, text};
+    untold_remark_ = std::move(text);
+  } else if (!failure_->message.ends_with(kMoreRemarks)) {
+    failure_->message += failure_->message.size() < kMostRemarkBytes ? ". Also, " + text : kMoreRemarks;
+  }
 }
 
 void Watch::judge_blockage(Blockage& blockage, const RunProgress& progress, Instant now) {

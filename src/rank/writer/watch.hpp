@@ -111,7 +111,6 @@ class Watch {
   bool joining_ = true;
   bool just_opened_ = true;
   bool turned_away_ = false;
-  bool remarked_ = false;
   Leave leave_;
   bool end_is_told_ = false;  // The pool has leave_.last for good.
   bool leaving_failed_ = false;

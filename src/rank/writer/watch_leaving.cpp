@@ -39,6 +39,7 @@ Duration Watch::leaving_pause(Instant now) const {
 }
 
 bool Watch::is_worth_awaiting(const RunProgress& progress) const {
+  if (progress.is_closing && progress.state != State::kOpen) return true;
   return progress.is_working_before(end()) || (leave_.last && progress.is_complete_through(*leave_.last));
 }
 

@@ -15,6 +15,10 @@ import sys
 import tarfile
 import tempfile
 
+import numpy as np
+import pytest
+
+import tidepool
 from support.cluster import Cluster
 from support.small_run import EDGE, assert_published, field_at, open_run, save
 
@@ -116,6 +120,17 @@ def wiped(cluster, run):
     cluster.start(*OLD)
     save(open_run(cluster.file, run="r"), 1, [0, 1, 2])
     return OLD
+
+
+def stuck(cluster, run):
+    """Another run's wide nodal box is taken to overlap itself, and the pool is stopped."""
+    sim = tidepool.connect(cluster.file).open("wide", "r", writer=0, writers=1)
+    with sim.step(0) as step:
+        step.put("e", np.ones((3, 725, 725)), level=1, nodal=True)
+    with pytest.raises(tidepool.InvalidBlock, match="overlap"):
+        sim.finish(0)
+    stopped(cluster, run)
+    return ()
 
 
 for archive_name in sys.argv[1:]:
