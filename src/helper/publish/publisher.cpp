@@ -118,7 +118,7 @@ Task<> Publisher::run() {
 }
 
 Task<> Publisher::publish_from(StepIndex first) {
-  procession_ = std::make_shared<Procession>(node_.loop, first);
+  procession_ = std::make_shared<Procession>(node_.loop, first, procession_.get());
   const auto begin = [this](StepIndex step, std::shared_ptr<void> room) {
     under_way_.push_back({step, StageTimes(node_.loop, node_.loop.now() - quiet_for(step)), std::move(room)});
     scope_.spawn(try_step(under_way_.back()));
