@@ -5,6 +5,8 @@ import pytest
 import xarray
 
 import tidepool
+from support.processes import wait_until
+from support.whole_steps import Simulation
 from support.writing import noise
 
 VALUES = noise((4, 3), "float64")
@@ -59,3 +61,15 @@ def test_other_arrays_select_as_without_the_backend(path):
     xarray.open_dataset(path, engine="tidepool")
     with pytest.raises(KeyError, match="no index found"):
         xarray.DataArray([1, 2], {"time": ("step", [0, 5])}, "step").sel(time=5)
+
+
+def test_dask_keeps_the_time_bounds_of_two_runs_apart(shared_pool, tmp_path):
+    simulation, opened = Simulation(shared_pool, tmp_path), []
+    windows = f"{simulation.name}.over2"
+    for year in "2000", "2050":
+        simulation.write([0, 1], lambda step: step.put("u", np.ones(2), mean_over=2), year,
+                         time_units=f"days since {year}-01-01")
+        wait_until(lambda: any((shared_pool.store / windows / year).glob("manifests/0*")))
+        opened.append(xarray.open_dataset(shared_pool.file, engine="tidepool", simulation=windows, chunks={}))
+    bounds = xarray.concat([dataset["time_bounds"] for dataset in opened], "step").compute()
+    assert bounds.dt.year.values.tolist() == [[2000, 2000], [2050, 2050]]

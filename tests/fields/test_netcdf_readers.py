@@ -89,7 +89,9 @@ def test_cdo_reads_a_timeline_whose_curvilinear_grid_changes(simulation):
     for number in range(4):
         simulation.write([number], fill, str(number), time_units=DAYS)
     file = simulation.export("netcdf", "--timeline")
-    assert run_program("cdo", "-s", "output", "-fldmean", "-selname,tas", file).stdout.split() == ["1"] * 4
+    means = run_program("cdo", "-s", "output", "-fldmean", "-selname,tas", file)
+    assert means.stdout.split() == ["1"] * 4
+    assert "tas:coordinates" not in run_program("ncdump", "-h", file).stdout
     assert xarray.load_dataset(file, engine="netcdf4")["tas"]["lat"].dims == ("time", "y", "x")
 
 

@@ -13,21 +13,14 @@ from typing import Any
 import xarray
 from xarray.core import indexing
 
+from ._xarray_variables import Unchunked
+
 _MARK = "tidepool_times"  # In the encoding, which follows a coordinate through xarray but not into files.
-
-
-class _Times(xarray.Variable):
-    """Stays in memory, as a coordinate with an index does."""
-
-    __slots__ = ()
-
-    def chunk(self, *args: Any, **options: Any) -> Any:
-        return self.to_base_variable()
 
 
 def selectable_by(dataset: xarray.Dataset, name: str) -> xarray.Dataset:
     times = dataset[name].variable
-    marked = _Times(times.dims, times.values, times.attrs, {**times.encoding, _MARK: True})
+    marked = Unchunked(times.dims, times.values, times.attrs, {**times.encoding, _MARK: True})
     return dataset.assign_coords({name: marked})
 
 

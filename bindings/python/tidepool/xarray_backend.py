@@ -4,7 +4,6 @@ import functools
 import math
 import os
 import urllib.parse
-import uuid
 import warnings
 from collections.abc import Mapping
 from typing import Any
@@ -16,6 +15,7 @@ from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
 from ._xarray_times import selectable_by
+from ._xarray_variables import UniquelyNamed
 from .errors import LeftOutWarning, Unavailable
 from .reading import FieldInfo
 from .reading._indexing import Cells, split_index
@@ -179,19 +179,6 @@ def _find(path: str, run: str | None, timeline: bool) -> tuple[StoreHandle, Any]
         raise as_simulation from None
 
 
-class _Field(xarray.Variable):
-    """xarray names dask's chunks after the arguments of open_dataset, and dask takes equal names for equal
-    values. But the same arguments open another run as soon as there is one. So each gets a name of its own.
-    """
-
-    __slots__ = ()
-
-    def chunk(self, *args: Any, **options: Any) -> Any:
-        naming = options.get("from_array_kwargs") or options  # Where the name goes depends on the version.
-        naming["name"] = f"tidepool-{uuid.uuid4().hex}"
-        return xarray.Variable(self.dims, self._data, self.attrs, self.encoding).chunk(*args, **options)
-
-
 def _decode(dataset: xarray.Dataset, **options: Any) -> xarray.Dataset:
     """Applies the CF conventions, except to units that only look like a date's."""
     labels = list(dataset.coords)
@@ -205,9 +192,7 @@ def _decode(dataset: xarray.Dataset, **options: Any) -> xarray.Dataset:
     decoded = decoded.set_coords([label for label in labels if label in decoded.variables])
     for name in undated.keys() & decoded.variables.keys():
         decoded.variables[name].attrs["units"] = undated[name]
-    chunkable = {name: _Field(variable.dims, variable._data, variable.attrs, variable.encoding)
-                 for name, variable in decoded.variables.items() if name not in decoded.indexes}
-    return decoded.assign(chunkable)
+    return decoded
 
 
 def _prepare_for_netcdf(dataset: xarray.Dataset, step_axis: str) -> xarray.Dataset:
@@ -324,6 +309,8 @@ class TidepoolBackend(BackendEntrypoint):
         time = layout["names"]["time"]
         if decode_times is None:
             dataset = _with_dates(dataset, time, layout["time"]["cf_units"], decoding.get("use_cftime"))
+        dataset = dataset.assign({key: UniquelyNamed(own.dims, own._data, own.attrs, own.encoding)
+                                  for key, own in dataset.variables.items() if key not in dataset.indexes})
         if time in dataset.coords:
             dataset = selectable_by(dataset, time)
         return _prepare_for_netcdf(dataset, layout["names"]["step"])
