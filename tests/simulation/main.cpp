@@ -55,6 +55,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kWidePrivate, "--wide-private", "The same with private uplinks"},
     {Plot::kJam, "--jam", "Those all begin at once, while other ranks of their machine commit"},
     {Plot::kSlowDomain, "--slow-domain", "Two failure domains, one of which has slower disks"},
+    {Plot::kDuels, "--duels", "Rival votes and successors, while the ledger's messages are lost"},
     {Plot::kForgotten, "--forgotten", "The operator forgets two or all three members of a ledger"},
     {Plot::kNoQuorum, "--no-quorum", "One run's ledger loses two members, while another run sends"},
     {Plot::kDark, "--dark", "The pool moves or shrinks, and the machines that ranks know are switched off"},

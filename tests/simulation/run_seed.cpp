@@ -3,6 +3,7 @@
 #include "ageing.hpp"
 #include "bursts.hpp"
 #include "checks/ending.hpp"
+#include "duels.hpp"
 #include "etcd_outage.hpp"
 #include "faults/faults.hpp"
 #include "faults/setting_changes.hpp"
@@ -176,7 +177,7 @@ std::optional<Regime> regime_of(Plot plot) {
   if (plot == Plot::kPlain || plot == Plot::kCrowded || plot == Plot::kStriped || plot == Plot::kWhole)
     return std::nullopt;
   return plot == Plot::kLostStripe || plot == Plot::kFullStore || plot == Plot::kRivals ||
-                 plot == Plot::kForgotten
+                 plot == Plot::kForgotten || plot == Plot::kDuels
              ? Regime::kChaos
              : Regime::kOneFaultyHelper;
 }
@@ -200,6 +201,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kSlowDomain) return play_slow_domain(scene);
   if (plot == Plot::kNoQuorum) return play_no_quorum(scene);
   if (plot == Plot::kForgotten) return play_forgotten(scene);
+  if (plot == Plot::kDuels) return play_duels(scene, aim);
   if (plot == Plot::kDark) return play_dark(scene);
   return play(scene, aim, plot);
 }

@@ -39,6 +39,7 @@ enum class Plot : uint8_t {
   kSlowDomain,
   kNoQuorum,
   kForgotten,
+  kDuels,
   kDark,
   kWhole,
 };

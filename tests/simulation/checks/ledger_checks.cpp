@@ -73,8 +73,10 @@ void LedgerChecks::on_released(const Site& site, Label label) {
     return written_.at(other).part.epoch.id == part.epoch.id && written_.at(other).part.life.head;
   };
   const Disk& disk = history_.cluster->find(site.name)->votes;
-  if (part.life.head && !disk.has_destroyed(label) && std::ranges::none_of(disk.held(), says_as_much))
+  if (part.life.head && !disk.has_destroyed(label) && std::ranges::none_of(disk.held(), says_as_much)) {
     epochs_.link_is_kept(site, part, false);
+    conduct_[{site.name, part.epoch.id}].dropped_in = epochs_.life_of(site);
+  }
 }
 
 void LedgerChecks::on_drained(const Host& host) {
@@ -115,6 +117,11 @@ void LedgerChecks::on_reply(const Site& from, const Frame& request, const Frame&
       Ballot& promised = conduct_[{from.name, prepare.to.config}].promised[{prepare.step, slot}];
       promised = std::max(promised, prepare.ballot);
     }
+  } else if (request.type == Install::kType) {
+    const LedgerPart part = deserialize<Install>(request.head.span()).value().ledger;
+    scheduler_.require(conduct_[{from.name, part.epoch.id}].dropped_in != epochs_.life_of(from),
+                       "member_keeps_its_word", "{} takes an epoch of {} again that it has forgotten",
+                       from.name, to_string(part.run));
   } else if (request.type == ReadLedger::kType) {
     const ReadLedger read = deserialize<ReadLedger>(request.head.span()).value();
     const LedgerState state = deserialize<LedgerState>(reply.head.span()).value();

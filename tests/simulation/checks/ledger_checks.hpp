@@ -19,6 +19,7 @@ class LedgerChecks final : public DiskObserver {
   using Register = std::pair<StepIndex, Slot>;
   // What one helper has said and done in one epoch, over all its lives.
   struct Conduct {
+    std::optional<size_t> dropped_in;  // The life in which it let its tombstone go.
     bool sealed = false;
     std::map<Register, Ballot> promised;
     std::map<Register, Ballot> voted;
