@@ -8,6 +8,8 @@ gives ESTALE. A job is run several times under one name, and its folder is remov
 **Cause.** The log confirms it: `common/store/durable_folders.cpp` knows an open folder by device and inode number alone, and a sync that
 fails with ESTALE does not forget the folder.
 
-**Not fixed.** No fix has been tried.
+**Fix.** A sync, like a write, opens a stale folder again. Its ancestors are forgotten with it.
 
-**Test.** None. A smaller case, with three helpers and a simpler mock, did not show it in twelve jobs.
+**Test.** `FolderSync.AFolderThatHasGoneStaleIsOpenedAgain`.
+
+**Cost.** None.

@@ -8,13 +8,14 @@ namespace {
 
 // Called before each of this thread's syncs of a folder. False makes that sync fail.
 thread_local const std::function<bool()>* before_sync = nullptr;
+thread_local int sync_error = EIO;
 
 }  // namespace
 
 // Takes the place of the C library's in this program.
 extern "C" int fsync(int fd) {
   if (before_sync == nullptr || (*before_sync)()) return static_cast<int>(::syscall(SYS_fsync, fd));
-  errno = EIO;
+  errno = sync_error;
   return -1;
 }
 
@@ -26,6 +27,7 @@ class FolderSync : public testing::Test {
   FolderSync() {
     must(writer->put("m/0", text("old")));
     before_sync = &hook;
+    sync_error = EIO;
   }
   ~FolderSync() override { before_sync = nullptr; }
 
@@ -56,6 +58,12 @@ TEST_F(FolderSync, NobodySeesACreatedFileThatAPowerLossCouldTakeBack) {
   must(other->read_all("m/1"));
   must(other->list("m"));
   EXPECT_EQ(syncs, 1);
+}
+
+TEST_F(FolderSync, AFolderThatHasGoneStaleIsOpenedAgain) {
+  sync_error = ESTALE;
+  hook = [is_fresh = false]() mutable { return std::exchange(is_fresh, true); };
+  EXPECT_TRUE(writer->sync("m"));
 }
 
 TEST_F(FolderSync, AFileWhoseSyncFailedIsWrittenAgainBeforeAnyoneVouchesForIt) {

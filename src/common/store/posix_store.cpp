@@ -130,9 +130,9 @@ class PosixStore final : public Store {
   Result<> sync(const std::string& folder) override {
     if (auto valid = check_folder(folder); !valid) return valid;
     return empty_if_absent(in_root<void>("sync", folder, [&](const Descriptor& root) {
-      return find_folder(root, folder)
-          .and_then([&](const Descriptor&) { return folders_.open(root, folder); })
-          .and_then([](const DurableFolders::Folder& opened) { return sync_files(*opened); });
+      return find_folder(root, folder).and_then([&](const Descriptor&) {
+        return in_durable_folder(root, folder, sync_files);
+      });
     }));
   }
 
@@ -176,6 +176,21 @@ class PosixStore final : public Store {
     });
   }
 
+  // A folder that is kept open may have been removed. NFS can even give its inode number to the next.
+  template <class Call>
+  std::invoke_result_t<Call, const Descriptor&> in_durable_folder(const Descriptor& root,
+                                                                  const std::string& folder,
+                                                                  const Call& call) {
+    for (int attempt = 1;; ++attempt) {
+      auto done = folders_.open(root, folder).and_then([&](const DurableFolders::Folder& opened) {
+        return call(*opened);
+      });
+      const bool is_gone = !done && (is_absent(done.error()) || done.error().value() == ESTALE);
+      if (!is_gone || attempt == kMaxWriteAttempts) return done;
+      for (std::string key = folder; !key.empty(); key = folder_of(key)) folders_.forget(key);
+    }
+  }
+
   Result<bool> write(const std::string& key, const Buffers& contents, IfPresent if_present,
                      uint64_t leaves_free = 0) {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
@@ -184,16 +199,11 @@ class PosixStore final : public Store {
     const std::string folder = folder_of(key);
     const std::string name = fs::path(key).filename();
     const AsStoreOwner as_owner(*root, folder);
-    for (int attempt = 1;; ++attempt) {
-      const auto opened = folders_.open(*root, folder);
-      const auto written = opened.and_then([&](const DurableFolders::Folder& found) {
-        return write_file(*found, name, contents, if_present, leaves_free, least_mode_of(key));
-      });
-      if (written) return *written;
-      const bool is_gone = is_absent(written.error()) || written.error().value() == ESTALE;
-      if (!is_gone || attempt == kMaxWriteAttempts) return failure("write", key, written.error());
-      folders_.forget(folder);
-    }
+    const auto written = in_durable_folder(*root, folder, [&](const Descriptor& opened) {
+      return write_file(opened, name, contents, if_present, leaves_free, least_mode_of(key));
+    });
+    if (!written) return failure("write", key, written.error());
+    return *written;
   }
 
   StoreRoot root_;

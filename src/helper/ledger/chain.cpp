@@ -236,9 +236,13 @@ Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool
 
 // Everyone who writes a decided link writes the same, so it takes no exclusive create.
 Result<> record_epoch(Store& store, const RunId& run, const Epoch& epoch) {
+  return record_link(store, run, epoch, epoch.opening());
+}
+
+Result<> record_link(Store& store, const RunId& run, const Epoch& epoch, const Opening& opening) {
   const Result<RunInfo> info = read_run_info(store, run);
   if (!info && !is_damage(info.error())) return fail(info.error());
-  const Result<bool> is_copy = info ? is_earlier_copy(store, run, epoch.opening()) : false;
+  const Result<bool> is_copy = info ? is_earlier_copy(store, run, opening) : false;
   if (!is_copy) return fail(is_copy.error());
   const bool is_away = *is_copy || (!info && info.error().code == Code::kNotFound);
   const std::string home = layout::epoch(run, epoch.number);

@@ -30,6 +30,8 @@ Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool
 
 // Makes sure that the store has a link that is decided, and the marks that go with it.
 Result<> record_epoch(Store& store, const RunId& run, const Epoch& epoch);
+// The same, for a folder that has this opening. A chain's very first link needs none.
+Result<> record_link(Store& store, const RunId& run, const Epoch& epoch, const Opening& opening);
 // For a link that the store judges. Returns the one that counts.
 Result<Epoch> create_epoch(Store& store, const RunEntry& run, const Epoch& next);
 

@@ -113,7 +113,7 @@ Result<> record(Store& store, const Request& request, const OldEtcd& etcd, const
         return epoch.parked() ? write_snapshot(store, plan.run, epoch.number, snapshot) : Result<>();
       })
       .and_then([&] { return mark_open(store, entry_of(*plan.info, epoch)); })
-      .and_then([&] { return record_epoch(store, plan.run, epoch); });
+      .and_then([&] { return record_link(store, plan.run, epoch, {}); });
 }
 
 Result<FolderContents> read_folders(const std::vector<HelperFolder>& folders) {
