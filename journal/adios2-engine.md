@@ -40,6 +40,24 @@ One program prints all that can be read of 13 types in five kinds of variable, a
 it turns single values of `char` into `int8_t`, and takes a deferred array's extremes at the `Put`, before the array is filled. The test avoids both.
 Reading BP5's source found one fault of ours: a box selection must override an earlier block selection of a global array.
 
+## Every method of the engine class
+
+`core::Engine` of 2.12.1 was read against `PluginEngine` and BP5's writer, for calls that a plug-in loses in silence.
+
+| Methods | For this engine |
+|---|---|
+| `BeginStep`, `EndStep`, `CurrentStep`, `Put`, `Get`, `PerformPuts`, `PerformGets`, `MinBlocksInfo`, `Close` | Passed on |
+| `Flush`, `GetMetadata`, spans, structs, `AllStepsBlocksInfo`, `GetAbsoluteSteps`, `DebugGetDataBufferSize` | Throw |
+| The two locks, computation blocks, and the notices of attributes | Hints, which change no result |
+| `PerformDataWrite`, `VarShape`, `VariableMinMax` | Not passed on, and made up for in `internals.cpp` |
+| `BetweenStepPairs` | Was always false. Now set |
+| A reader's `Steps` | Counted only those read so far. Now all that are published |
+| `Open` for random access | ADIOS2 tells a plug-in `Read`, so it cannot be refused. Nothing is defined, as the manual says |
+| Derived variables | Were left out. Now throw. The ADIOS2 of the tests is built without them, so that has not been run |
+| Destruction without `Close` | ADIOS2 warns. The run is not finished, so readers wait until `tidepool close` |
+
+`tests/adios2/random_calls.py` compares random sequences of calls with BP5. It avoids two more of BP5's own faults: its reader throws for an attribute that changes its type, and its minimum of a lone infinity is the largest finite number.
+
 ## Speed
 
 The least that a step can cost is one copy. The figures are in docs/adios2.md. A small array costs 7 to 8 µs through Python, as with SST.

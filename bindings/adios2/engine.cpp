@@ -3,7 +3,8 @@
 namespace tp::adios {
 namespace {
 thread_local const Engine* last_asked = nullptr;
-}
+thread_local bool is_probing = false;
+}  // namespace
 
 Engine::Engine(adios2::IO io, adios2::Mode mode)
     : PluginEngineInterface(io, "tidepool", mode),
@@ -12,7 +13,7 @@ Engine::Engine(adios2::IO io, adios2::Mode mode)
 
 size_t Engine::CurrentStep() const {
   last_asked = this;
-  return current_step_;
+  return is_probing ? 0 : current_step();
 }
 
 // An IO may have several files open. Ours is the one whose calls arrive here.
@@ -20,7 +21,9 @@ adios2::Engine Engine::handle() const {
   for (const adios2::Engine& engine : engines_of(m_IO)) {
     if (engine.Type() != "Plugin") continue;
     last_asked = nullptr;
+    is_probing = true;
     engine.CurrentStep();
+    is_probing = false;
     if (last_asked == this) return engine;
   }
   refuse("the engine is not among those of IO {}", quoted_text(m_IO.Name()));

@@ -14,6 +14,7 @@ class Engine : public adios2::plugin::PluginEngineInterface {
   size_t CurrentStep() const final;
 
  protected:
+  [[nodiscard]] virtual size_t current_step() const = 0;
   // Known only once IO::Open has returned.
   [[nodiscard]] adios2::Engine handle() const;
   [[nodiscard]] Opening opening() const { return opening_of(handle()); }
@@ -26,7 +27,6 @@ class Engine : public adios2::plugin::PluginEngineInterface {
 
   const Settings settings_;
   const bool is_column_major_;
-  size_t current_step_ = 0;
 };
 
 std::unique_ptr<Engine> make_writer(adios2::IO io, adios2::Mode mode);

@@ -1,6 +1,9 @@
 #include "input.hpp"
 
+#include <nlohmann/json.hpp>
 #include <thread>
+
+#include "stored_form.hpp"
 
 namespace tp::adios {
 namespace {
@@ -13,6 +16,12 @@ double seconds_since(std::chrono::steady_clock::time_point then) {
   return std::chrono::duration<double>(std::chrono::steady_clock::now() - then).count();
 }
 
+bool writes_anew(const tidepool::Run& run) {
+  return nlohmann::json::parse(run.json())
+      .value("attributes", nlohmann::json::object())
+      .contains(kModeAttribute);
+}
+
 }  // namespace
 
 Input::Input(const Settings& settings, const std::string& path)
@@ -23,17 +32,53 @@ Input::Input(const Settings& settings, const std::string& path)
 
 bool Input::find_run() {
   const std::vector<std::string> runs = named_run_ ? std::vector{*named_run_} : results_.runs(simulation_);
-  if (runs.at(runs.size() - 1) == run_name_ && run_) return false;
-  run_ = results_.run(simulation_, runs.back());
-  may_lack_older_steps_ = !named_run_;
+  const auto open = [&](const std::string& name) {
+    return name == run_name_ ? *run_ : results_.run(simulation_, name);
+  };
+  const auto counts = [&](const std::string& name) {
+    if (name == run_name_ && is_list_final_) return true;
+    const tidepool::Run run = open(name);
+    return !run.closed() || run.state() == TIDEPOOL_RUN_FINISHED || !run.steps().empty();
+  };
+  const std::string& newest = *std::find_if(runs.rbegin(), runs.rend() - 1, counts);
+  if (newest == run_name_) return false;
+  run_ = open(newest);
+  run_name_ = newest;
   if (!named_run_) list_timeline();
-  run_name_ = runs.back();
   return true;
 }
 
+// A run that writes the file anew replaces the others even before its first step, unless it ends without one.
 void Input::list_timeline() {
-  std::ranges::copy_if(results_.timeline(simulation_), std::back_inserter(listed_),
-                       [&](const auto& source) { return source.first >= from_; });
+  const auto timeline = results_.timeline(simulation_);
+  is_list_final_ = !timeline.empty() && timeline.back().second == run_name_;
+  listed_.clear();
+  if (is_list_final_ || from_ != INT64_MIN || !writes_anew(*run_) || run_->closed())
+    std::ranges::copy_if(timeline, std::back_inserter(listed_),
+                         [&](const auto& source) { return source.first >= from_; });
+}
+
+void Input::look_for_restart() {
+  constexpr int kRestForEachLook = 4;  // A simulation may have thousands of runs.
+  const auto began = std::chrono::steady_clock::now();
+  if (named_run_ || began < next_look_) return;
+  if (!find_run() && !is_list_final_) list_timeline();
+  const auto ended = std::chrono::steady_clock::now();
+  next_look_ =
+      ended + std::min<std::chrono::nanoseconds>(kRestForEachLook * (ended - began), std::chrono::seconds(1));
+}
+
+size_t Input::count_ahead() {
+  try {
+    find_run();
+  } catch (const tidepool::Error& error) {
+    if (error.status() != TIDEPOOL_NOT_FOUND) throw;
+    return 0;
+  }
+  if (named_run_)
+    return std::ranges::count_if(run_->steps(), [&](int64_t number) { return number >= from_; });
+  list_timeline();
+  return listed_.size();
 }
 
 std::optional<tidepool::Step> Input::take_listed() {
@@ -60,6 +105,7 @@ adios2::StepStatus Input::next(double timeout_s, std::optional<tidepool::Step>& 
       std::this_thread::sleep_for(kLookPeriod);
     }
   }
+  look_for_restart();
   while (!step) {
     if (!listed_.empty()) {
       step = take_listed();
@@ -68,14 +114,18 @@ adios2::StepStatus Input::next(double timeout_s, std::optional<tidepool::Step>& 
     try {
       const std::chrono::duration<double> slice(std::min(left_s(), kRestartLookPeriodS));
       step = run_->wait(from_, std::chrono::ceil<std::chrono::milliseconds>(slice));
-      if (!step && !find_run()) return adios2::StepStatus::EndOfStream;
-      if (step && std::exchange(may_lack_older_steps_, false)) {
+      if (!step && find_run()) continue;
+      if (!is_list_final_) {
         step.reset();
         list_timeline();
+        is_list_final_ = true;
+      } else if (!step) {
+        return adios2::StepStatus::EndOfStream;
       }
     } catch (const tidepool::Error& error) {
       if (error.status() != TIDEPOOL_TIMEOUT) throw;
-      if (!find_run() && left_s() <= 0) return adios2::StepStatus::NotReady;
+      if (!find_run() && !is_list_final_) list_timeline();
+      if (listed_.empty() && left_s() <= 0) return adios2::StepStatus::NotReady;
     }
   }
   from_ = step->number() + 1;

@@ -16,11 +16,14 @@ class Input {
 
   // Sets `step` if the status is OK. A negative timeout is none.
   adios2::StepStatus next(double timeout_s, std::optional<tidepool::Step>& step);
+  // Of the published steps that next() has yet to give.
+  size_t count_ahead();
 
  private:
-  // Takes up the newest run, and says whether that is another than before.
+  // Takes up the newest run that has not ended without a step, and says whether that is another than before.
   bool find_run();
   void list_timeline();
+  void look_for_restart();
   // Nothing if the step has been deleted since.
   std::optional<tidepool::Step> take_listed();
 
@@ -31,9 +34,12 @@ class Input {
   std::chrono::steady_clock::time_point opened_ = std::chrono::steady_clock::now();
   std::string run_name_;
   std::optional<tidepool::Run> run_;
-  std::deque<std::pair<int64_t, std::string>> listed_;  // Of the timeline, when that run was found.
+  std::deque<std::pair<int64_t, std::string>> listed_;  // Of the timeline, when it was last listed.
   int64_t from_ = INT64_MIN;
-  bool may_lack_older_steps_ = false;  // An older run may publish more before this one's first.
+  // Until this run's first step, older ones may publish more, and it is not known which of theirs it
+  // replaces.
+  bool is_list_final_ = true;
+  std::chrono::steady_clock::time_point next_look_;
 };
 
 }  // namespace tp::adios

@@ -7,7 +7,7 @@
 
 #include "types.hpp"
 
-// ADIOS2 exports these two functions, and installs no header for them.
+// ADIOS2 exports these three functions, and installs no header for them.
 namespace adios2::helper {
 class Comm {
  public:
@@ -16,6 +16,11 @@ class Comm {
   void* implementation;
 };
 }  // namespace adios2::helper
+
+class adios2::core::VariableBase {
+ public:
+  [[nodiscard]] bool IsConstantDims() const noexcept;
+};
 
 namespace tp::adios {
 namespace {
@@ -51,6 +56,11 @@ struct CoreEngine {
   adios2::Mode mode;
   bool asks_for_operators;
   adios2::helper::Comm communicator;
+  void* user_options;
+  adios2::StepStatus status;
+  bool is_closed;
+  size_t steps;
+  bool is_open, is_verbose, has_locked_definitions, has_locked_selections, is_in_step;
 };
 
 struct CoreVariable {
@@ -133,6 +143,23 @@ void forward_data_writes(adios2::Engine engine) {
   static void* const* const functions = with_data_writes(core.virtual_functions);
   core.virtual_functions = functions;
 }
+
+void set_in_step(adios2::Engine engine, bool is_in_step) {
+  CoreEngine& core = *std::bit_cast<CoreEngine*>(engine);
+  require_layout(core.is_open && core.is_verbose == (core.communicator.Rank() == 0));
+  core.is_in_step = is_in_step;
+  require_layout(engine.BetweenStepPairs() == is_in_step);
+}
+
+bool has_derived_variables([[maybe_unused]] adios2::IO io) {
+#ifdef ADIOS2_HAVE_DERIVED_VARIABLE
+  return !core_io(io).derived_variables.empty();
+#else
+  return false;
+#endif
+}
+
+bool has_constant_shape(const adios2::core::VariableBase& variable) { return variable.IsConstantDims(); }
 
 void VariableSource::adopt(adios2::core::VariableBase& variable, const adios2::Dims& count) {
   auto& core = reinterpret_cast<CoreVariable&>(variable);

@@ -23,6 +23,10 @@ Opening opening_of(adios2::Engine engine);
 // ADIOS2 drops a plug-in's PerformDataWrite, after which the program may reuse or free its deferred arrays.
 // This makes that call a PerformPuts, for one engine.
 void forward_data_writes(adios2::Engine engine);
+// For Engine::BetweenStepPairs, which ADIOS2 leaves false for a plug-in.
+void set_in_step(adios2::Engine engine, bool is_in_step);
+bool has_derived_variables(adios2::IO io);
+bool has_constant_shape(const adios2::core::VariableBase& variable);
 
 template <class T>
 adios2::core::VariableBase& core_of(adios2::Variable<T> variable) {

@@ -2,8 +2,10 @@
 
 #include <atomic>
 #include <mutex>
-#include <tidepool/results.hpp>
 #include <utility>
+
+#include "front/capi/engine_calls.hpp"
+#include "stored_form.hpp"
 
 namespace tp::adios {
 
@@ -15,10 +17,10 @@ struct Output::History {
   };
 
   std::atomic<bool> is_open = false;  // The Output that sets it owns the rest.
-  std::string path;
+  Opening opening;                    // The latest.
   std::string first_run;
-  std::string last_run;
-  int runs = 0;
+  std::string last_run;  // Empty before the first.
+  int runs = 0;  // That are named after the first, up to the last. It need not have had a part in all.
   int64_t next_step = 0;
   std::optional<Connection> connection;
 };
@@ -32,57 +34,103 @@ std::shared_ptr<Output::History> history_of(const std::string& pool, const std::
   return all.try_emplace({pool, simulation}, std::make_shared<Output::History>()).first->second;
 }
 
-// The program's other ranks may be ahead of this one, and have opened its next runs.
-bool has_foreign_successor(const Output::History& history, const std::vector<std::string>& runs) {
-  const auto is_foreign = [&](const std::string& run) {
-    const std::string own = history.first_run + ".";
-    return !run.starts_with(own) || run.find_first_not_of("0123456789", own.size()) != std::string::npos;
-  };
-  return std::any_of(runs.rbegin(), std::find(runs.rbegin(), runs.rend(), history.last_run), is_foreign);
+// The number after the steps of the runs that have followed this process's last, if they have any. Every rank
+// finds the same, since no step of a new run is complete before all have looked.
+std::optional<int64_t> end_of_later_runs(const Output::History& history,
+                                         const tidepool::Simulation& simulation, double seconds = 0) {
+  int64_t end = 0;
+  const tidepool_status status =
+      tidepool_engine_step_after(simulation.handle(), history.last_run.c_str(), seconds, &end);
+  if (status == TIDEPOOL_NOT_FOUND) return std::nullopt;
+  tidepool::check(status);
+  return end;
 }
 
-// The number after the simulation's last step. Every rank finds the same, since no step of the new run is
-// complete before all have looked. Those of the program's own last run may not be either, so it counts them.
-int64_t end_of_steps(const Output::History& history, const tidepool::Simulation& simulation,
-                     const tidepool::Results& results, const std::string& name) {
-  const bool is_own = history.runs > 0 && !has_foreign_successor(history, results.runs(name));
-  return is_own ? history.next_step : simulation.step_after_saved();
-}
-
-int64_t first_appended_step(const Output::History& history, const Settings& settings,
-                            const tidepool::Simulation& simulation, const std::string& name) {
-  if (settings.first_step) return history.runs > 0 ? history.next_step : *settings.first_step;
-  if (settings.append_after == 0) return 0;
-  try {
-    const int64_t end = end_of_steps(history, simulation, tidepool::Results(settings.pool), name);
-    return settings.append_after < 0 ? end : std::min(end, settings.append_after);
-  } catch (const tidepool::Error& error) {
-    refuse("cannot tell where to append to {}: {}. The parameter AppendAtStep can say it", quoted_text(name),
-           error.what());
+// Nothing if the run belongs to an earlier opening, in which this process had no part.
+std::optional<tidepool::Simulation> join(const tidepool::Pool& pool, tidepool::Declaration run,
+                                         bool appends) {
+  // A run that a program has left open may be opened in either mode.
+  for (const bool is_marked : {!appends, appends}) {
+    run.attributes = is_marked ? tidepool::Attributes{{kModeAttribute, "Write"}} : tidepool::Attributes();
+    try {
+      const tidepool::Simulation simulation = pool.open(run);
+      return tidepool_engine_was_finished(simulation.handle()) ? std::nullopt : std::optional(simulation);
+    } catch (const tidepool::Error& error) {
+      if (error.status() != TIDEPOOL_CONFLICT && error.status() != TIDEPOOL_CLOSED) throw;
+    }
   }
+  return std::nullopt;
+}
+
+std::string default_run(const tidepool::Pool& pool, const std::string& name) {
+  const char* run = nullptr;
+  tidepool::check(tidepool_engine_default_run(pool.handle(), name.c_str(), &run));
+  return run;
 }
 
 void open_run(Output::History& history, const Settings& settings, const Opening& opening, bool appends) {
+  constexpr int kMostPassedOver = 10'000;
   const std::string name = settings.simulation(opening.path);
-  const bool is_first = history.runs == 0;
-  if (!is_first && history.path != opening.path) {
+  if (history.runs > 0 && settings.finishes && history.opening.path != opening.path) {
     refuse(
         "{} would replace {} as simulation {}: give each its own Name, or set Finish to false to join "
         "them",
-        quoted_text(opening.path), quoted_text(history.path), quoted_text(name));
+        quoted_text(opening.path), quoted_text(history.opening.path), quoted_text(name));
   }
   const tidepool::Pool pool(settings.pool, {.open_timeout = settings.open_timeout_s});
-  const tidepool::Simulation simulation =
-      pool.open({.name = name,
-                 .run = is_first ? settings.run : fmt::format("{}.{}", history.first_run, history.runs + 1),
-                 .writer = opening.rank,
-                 .writers = opening.ranks});
-  history.next_step = appends ? first_appended_step(history, settings, simulation, name) : 0;
-  if (is_first) history.first_run = simulation.run();
-  history.last_run = simulation.run();
-  ++history.runs;
-  history.path = opening.path;
-  history.connection = {pool, simulation};
+  if (history.runs == 0) history.first_run = settings.run ? *settings.run : default_run(pool, name);
+  for (int count = history.runs + 1; count <= history.runs + kMostPassedOver; ++count) {
+    const std::string run = count == 1 ? history.first_run : fmt::format("{}.{}", history.first_run, count);
+    const std::optional<tidepool::Simulation> simulation = join(pool,
+                                                                {.name = name,
+                                                                 .run = count == 1 ? settings.run : run,
+                                                                 .writer = opening.rank,
+                                                                 .writers = opening.ranks},
+                                                                appends);
+    if (!simulation) continue;
+    const bool keeps_steps = appends && settings.append_after != 0;
+    history.next_step =
+        keeps_steps ? settings.kept_of(end_of_later_runs(history, *simulation).value_or(history.next_step))
+                    : 0;
+    history.last_run = run;
+    history.runs = count;
+    history.connection = {pool, *simulation};
+    return;
+  }
+  refuse("simulation {} has no free run named after {}: give it another Run", quoted_text(name),
+         quoted_text(history.first_run));
+}
+
+// Whether the run that Close has left open can take the steps of this opening.
+bool goes_on(const Output::History& history, const Settings& settings, const Opening& opening, bool appends) {
+  constexpr double kPatienceS = 2;
+  if (opening.rank != history.opening.rank || opening.ranks != history.opening.ranks) return false;
+  if (!appends || opening.path != history.opening.path) return true;
+  if (settings.kept_of(history.next_step) < history.next_step) return false;
+  try {
+    return !end_of_later_runs(history, history.connection->simulation, kPatienceS);
+  } catch (const tidepool::Error& error) {
+    if (error.status() != TIDEPOOL_TIMEOUT) throw;
+    return true;  // A run that is open goes on without the store.
+  }
+}
+
+void finish_run(Output::History& history) {
+  const Output::History::Connection connection = *std::exchange(history.connection, std::nullopt);
+  std::exception_ptr failure;
+  const auto attempt = [&](const auto& call) {
+    try {
+      call();
+    } catch (const tidepool::Error&) {
+      if (!failure) failure = std::current_exception();
+    }
+  };
+  // An error such as a disputed attribute is told once, in place of finishing. No later Close could finish.
+  const auto finish = [&] { connection.simulation.finish(history.next_step - 1); };
+  attempt(finish);
+  if (failure) attempt(finish);
+  attempt([&] { connection.pool.close(); });
+  if (failure) std::rethrow_exception(failure);
 }
 
 }  // namespace
@@ -94,7 +142,10 @@ Output::Output(const Settings& settings, const Opening& opening, bool appends)
            quoted_text(opening.path), quoted_text(settings.simulation(opening.path)));
   }
   try {
-    if (finishes_ || !history_->connection) open_run(*history_, settings, opening, appends);
+    if (history_->connection && (finishes_ || !goes_on(*history_, settings, opening, appends)))
+      finish_run(*history_);
+    if (!history_->connection) open_run(*history_, settings, opening, appends);
+    history_->opening = opening;
   } catch (...) {
     history_->is_open = false;
     throw;
@@ -111,21 +162,7 @@ tidepool::StepWriter Output::begin_step() {
 
 void Output::close() {
   if (!finishes_) return history_->connection->simulation.flush();
-  const History::Connection connection = *std::exchange(history_->connection, std::nullopt);
-  std::exception_ptr failure;
-  const auto attempt = [&](const auto& call) {
-    try {
-      call();
-    } catch (const tidepool::Error&) {
-      if (!failure) failure = std::current_exception();
-    }
-  };
-  // An error such as a disputed attribute is told once, in place of finishing. No later Close could finish.
-  const auto finish = [&] { connection.simulation.finish(history_->next_step - 1); };
-  attempt(finish);
-  if (failure) attempt(finish);
-  attempt([&] { connection.pool.close(); });
-  if (failure) std::rethrow_exception(failure);
+  finish_run(*history_);
 }
 
 }  // namespace tp::adios

@@ -28,6 +28,7 @@ StoredAttributes attributes_in(const tidepool::Step& step) {
           attribute_in(value);
     }
   }
+  found.of_run.erase(kModeAttribute);
   return found;
 }
 
@@ -104,33 +105,33 @@ class Reader final : public Engine {
   using Engine::Engine;
 
   adios2::StepStatus BeginStep(adios2::StepMode /*mode*/, float timeout_s) override {
-    if (is_in_step_) refuse("BeginStep was called in step {}, which has not ended", current_step_);
-    if (!input_) input_.emplace(settings_, opening().path);
+    if (is_in_step_) refuse("BeginStep was called in step {}, which has not ended", current_step());
     std::optional<tidepool::Step> step;
-    const adios2::StepStatus status = input_->next(timeout_s, step);
+    const adios2::StepStatus status = input().next(timeout_s, step);
     if (!step) return status;
-    current_step_ = steps_++;
+    ++steps_;
     remove_variables();
     StoredAttributes attributes = attributes_in(*step);
     for (const auto& [name, value] : attributes.of_run) {
-      const auto known = defined_.find(name);
-      if (known == defined_.end() || known->second != value)
+      const auto known = defined_.of_run.find(name);
+      if (known == defined_.of_run.end() || known->second != value ||
+          noted(defined_.notes, "attribute", {name}) != noted(attributes.notes, "attribute", {name}))
         define_attribute(m_IO, name, value, attributes.notes);
     }
-    defined_ = std::move(attributes.of_run);
     catalog_ =
         std::make_unique<Catalog>(m_IO, is_column_major_, StoredVariable::all_in(*step, attributes.notes));
     catalog_->define();
-    is_in_step_ = true;
+    defined_ = std::move(attributes);
+    set_in_step(handle(), is_in_step_ = true);
     return status;
   }
 
   void EndStep() override {
     if (!is_in_step_) refuse("EndStep was called without BeginStep");
-    is_in_step_ = false;
+    set_in_step(handle(), is_in_step_ = false);
   }
 
-  size_t Steps() const override { return steps_; }
+  size_t Steps() const override { return steps_ + input().count_ahead(); }
 
   adios2::MinVarInfo* MinBlocksInfo(const std::string& name, size_t step) const override {
     return catalog_ ? catalog_->describe(name, step) : nullptr;
@@ -154,6 +155,10 @@ class Reader final : public Engine {
 #undef TIDEPOOL_GETS
 
  private:
+  size_t current_step() const override { return steps_ - std::min<size_t>(steps_, 1); }
+
+  Input& input() const { return input_ ? *input_ : input_.emplace(settings_, opening().path); }
+
   void remove_variables() {
     if (catalog_) catalog_->remove();
     catalog_.reset();
@@ -187,9 +192,9 @@ class Reader final : public Engine {
                 memory_of(selection, count, name));
   }
 
-  std::optional<Input> input_;
+  mutable std::optional<Input> input_;
   std::unique_ptr<Catalog> catalog_;
-  Attributes defined_;
+  StoredAttributes defined_;
   size_t steps_ = 0;
   bool is_in_step_ = false;
 };

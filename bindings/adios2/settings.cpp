@@ -63,8 +63,7 @@ Settings::Settings(const std::map<std::string, std::string>& parameters) {
     if (same_word(key, "Run")) run = text;
     if (same_word(key, "Finish"))
       finishes = choice_in(key, text, {"true", "false", "on", "off", "yes", "no"}) % 2 == 0;
-    if (same_word(key, "AppendAfterSteps")) append_after = number_in<int64_t>(key, text, -1);
-    if (same_word(key, "AppendAtStep")) first_step = number_in<int64_t>(key, text, 0);
+    if (same_word(key, "AppendAfterSteps")) append_after = number_in<int64_t>(key, text, INT32_MIN);
     if (same_word(key, "OpenTimeoutSecs")) open_timeout_s = number_in(key, text, 0.0);
     if (same_word(key, "Codec"))
       codec = static_cast<tidepool_codec>(choice_in(key, text, {"fast", "small", "best"}));
@@ -80,6 +79,10 @@ std::string Settings::simulation(const std::string& path) const {
   const std::filesystem::path file = path.substr(0, path.find_last_not_of('/') + 1);
   constexpr std::array<std::string_view, 4> kExtensions{".bp", ".bp4", ".bp5", ".sst"};
   return std::ranges::count(kExtensions, file.extension().string()) > 0 ? file.stem() : file.filename();
+}
+
+int64_t Settings::kept_of(int64_t steps) const {
+  return std::min(steps, append_after < 0 ? std::max<int64_t>(steps + append_after + 1, 0) : append_after);
 }
 
 bool Settings::set_bound(const std::string& variable, tidepool::Field& field) const {

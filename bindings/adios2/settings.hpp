@@ -17,6 +17,9 @@ struct Settings {
   // Sets the bound that is given for this variable, and says whether there is one.
   bool set_bound(const std::string& variable, tidepool::Field& field) const;
 
+  // How many of so many steps an appending writer keeps.
+  [[nodiscard]] int64_t kept_of(int64_t steps) const;
+
   struct Bound {
     std::string pattern;
     double tidepool::Field::*kind;
@@ -28,7 +31,6 @@ struct Settings {
   std::optional<std::string> run;
   bool finishes = true;
   int64_t append_after = -1;
-  std::optional<int64_t> first_step;  // Of a run that appends.
   double open_timeout_s = 0;
   tidepool_codec codec = TIDEPOOL_CODEC_FAST;
   std::vector<Bound> bounds;

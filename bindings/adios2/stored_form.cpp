@@ -112,13 +112,12 @@ StoredAttributes stored_attributes(adios2::IO io) {
     with_type(type, [&]<class T>(const T&) {
       const adios2::Attribute<T> given = io.InquireAttribute<T>(name);
       const Attribute value = attribute_from(given.Data());
-      const std::string stored_name = check_attributes({{name, value}}) ? name : alias_of(name);
+      const std::string stored_name =
+          name != kModeAttribute && check_attributes({{name, value}}) ? name : alias_of(name);
       if (const Result<> sound = check_attributes({{stored_name, value}}); !sound)
         refuse("{}", sound.error().message);
       all.of_run[stored_name] = value;
-      const Note note{name, type, !given.IsValue()};
-      if (note != plain_note(stored_name, value))
-        all.notes[note_key("attribute", stored_name)] = note.stored();
+      all.notes[note_key("attribute", stored_name)] = Note{name, type, !given.IsValue()}.stored();
     });
   }
   return all;
@@ -132,9 +131,9 @@ void define_attribute(adios2::IO io, const std::string& stored_name, const Attri
     std::vector<T> values;
     take_values(value, values);
     if (note.is_array || values.size() != 1) {
-      io.DefineAttribute<T>(note.name, values.data(), values.size());
+      io.DefineAttribute<T>(note.name, values.data(), values.size(), "", "/", /*allowModification=*/true);
     } else {
-      io.DefineAttribute<T>(note.name, values[0]);
+      io.DefineAttribute<T>(note.name, values[0], "", "/", /*allowModification=*/true);
     }
   });
 }

@@ -11,6 +11,8 @@ namespace tp::adios {
 // A scalar with the version of this format. Its attributes are the notes.
 constexpr const char* kNotesField = "adios2";
 constexpr uint8_t kFormatVersion = 1;
+// In the declaration of a run that writes its file anew.
+constexpr const char* kModeAttribute = "adios2_mode";
 
 // The cells of a local or a joined array are the rows "NAME/local" or "NAME/joined". The table "NAME.blocks"
 // has a row for each block, with the columns "writer", "count0", "count1" and so on.
@@ -20,7 +22,7 @@ constexpr const char* kWriterColumn = "writer";
 inline std::string blocks_table(const std::string& name) { return name + ".blocks"; }
 inline std::string count_column(size_t axis) { return fmt::format("count{}", axis); }
 
-// What a variable or an attribute was in ADIOS2, where its stored name or type does not show that.
+// What a variable or an attribute was in ADIOS2. A note holds until the next.
 struct Note {
   std::string name;
   std::string type;

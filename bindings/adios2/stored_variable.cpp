@@ -1,6 +1,7 @@
 #include "stored_variable.hpp"
 
 #include <cmath>
+#include <nlohmann/json.hpp>
 
 namespace tp::adios {
 namespace {
@@ -9,6 +10,21 @@ namespace {
 constexpr std::array kTypeNames{"float",    "double",        "int8_t",        "uint8_t", "int16_t",
                                 "uint16_t", "int32_t",       "uint32_t",      "int64_t", "uint64_t",
                                 "uint8_t",  "float complex", "double complex"};
+
+bool counts_infinities(const nlohmann::json& described) {
+  if (described.is_object() && described.value("inf_count", 0.0) > 0) return true;
+  return described.is_structured() && std::any_of(described.begin(), described.end(), counts_infinities);
+}
+
+// On any level.
+std::set<std::string> infinite_fields_in(const tidepool::Step& step) {
+  std::set<std::string> found;
+  const nlohmann::json described = nlohmann::json::parse(step.json());
+  for (const auto& [name, field] : described.at("fields").items()) {
+    if (counts_infinities(field)) found.insert(name);
+  }
+  return found;
+}
 
 }  // namespace
 
@@ -38,7 +54,9 @@ std::map<std::string, StoredVariable> StoredVariable::all_in(const tidepool::Ste
     refuse("step {} was written by a newer version of the engine", step.number());
 
   std::map<std::string, StoredVariable> all;
+  const auto infinite_fields = std::make_shared<std::optional<std::set<std::string>>>();
   const auto add = [&](const std::string& name, StoredVariable variable) {
+    variable.infinite_fields_ = infinite_fields;
     const Note note = noted(notes, "variable", {name});
     if (note.type == adios2::GetType<char>() && variable.info_.dtype == tidepool::dtype_of<char>())
       variable.type_ = note.type;
@@ -95,17 +113,26 @@ const std::vector<StoredVariable::Box>& StoredVariable::blocks() {
   return blocks_.emplace(std::move(found));
 }
 
+bool StoredVariable::may_be_infinite() {
+  if (info_.count == cells_in(step_.shape(field_)) * info_.components) return false;
+  if (!*infinite_fields_) *infinite_fields_ = infinite_fields_in(step_);
+  return (*infinite_fields_)->contains(field_);
+}
+
 const adios2::MinMaxStruct& StoredVariable::extremes() {
   if (extremes_) return *extremes_;
   adios2::MinMaxStruct found{};
   with_type(type_, [&]<class T>(const T&) {
     if constexpr (std::is_arithmetic_v<T> && tidepool::Value<T>) {
-      if (info_.count == 0) return;
-      // The analysis has doubles, which round the largest integers.
-      const bool is_exact = std::floating_point<T> || std::max(-info_.min, info_.max) < 0x1p53;
-      const auto [least, most] =
-          is_exact ? std::ranges::minmax({static_cast<T>(info_.min), static_cast<T>(info_.max)})
-                   : std::ranges::minmax(step_.read<T>(field_));
+      // The analysis has doubles, which round the largest integers, and leaves out infinite values.
+      const bool is_exact =
+          std::floating_point<T> ? !may_be_infinite() : !(std::max(-info_.min, info_.max) >= 0x1p53);
+      if (is_exact && info_.count == 0) return;
+      std::vector<T> values = is_exact ? std::vector{static_cast<T>(info_.min), static_cast<T>(info_.max)}
+                                       : step_.read<T>(field_);
+      std::erase_if(values, [](T value) { return std::isnan(value); });
+      if (values.empty()) return;
+      const auto [least, most] = std::ranges::minmax(values);
       std::memcpy(&found.MinUnion, &least, sizeof(T));
       std::memcpy(&found.MaxUnion, &most, sizeof(T));
     }

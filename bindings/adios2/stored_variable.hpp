@@ -3,6 +3,7 @@
 
 #include <adios2/common/Selection.h>
 
+#include <set>
 #include <tidepool/results.hpp>
 
 #include "stored_form.hpp"
@@ -40,6 +41,7 @@ class StoredVariable {
  private:
   StoredVariable(tidepool::Step step, std::string field);
   void read_blocks_table(const std::string& table, const std::vector<std::string>& fields);
+  bool may_be_infinite();
   void read_cells(const Dims& start, const Dims& count, void* values) const;
 
   tidepool::Step step_;
@@ -51,7 +53,8 @@ class StoredVariable {
   Dims shape_;
   std::optional<std::vector<Box>> blocks_;
   std::optional<adios2::MinMaxStruct> extremes_;
-  std::complex<double> number_;  // Room for any type.
+  std::shared_ptr<std::optional<std::set<std::string>>> infinite_fields_;  // Of the step, once one has asked.
+  std::complex<double> number_;                                            // Room for any type.
   std::string text_;
   const char* letters_ = nullptr;
 };

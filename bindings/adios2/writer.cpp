@@ -19,6 +19,7 @@ struct Block {
   Dims start;
   Dims count;
   Window memory;
+  bool may_grow = false;  // A later Put of the step may give its array another shape.
 };
 
 tidepool::Axes axes_from(const Dims& d) {
@@ -34,6 +35,14 @@ tidepool::Axes axes_from(const Dims& d) {
     default:
       return {d[0], d[1], d[2], d[3], d[4]};
   }
+}
+
+template <class T>
+std::vector<T> packed(const Block& block, const T* values) {
+  if (block.memory.shape == block.count) return std::vector<T>(values, values + cells_in(block.count));
+  std::vector<T> cells(cells_in(block.count));
+  copy_box(values, block.memory, cells.data(), Window::whole(block.count), block.count, sizeof(T));
+  return cells;
 }
 
 // Those that differ from `sent`, which is brought up to date.
@@ -55,7 +64,7 @@ class Writer final : public Engine {
   using Engine::Engine;
 
   adios2::StepStatus BeginStep(adios2::StepMode /*mode*/, float /*timeout*/) override {
-    if (step_) refuse("BeginStep was called in step {}, which has not ended", current_step_);
+    if (step_) refuse("BeginStep was called in step {}, which has not ended", current_step());
     step();
     return adios2::StepStatus::OK;
   }
@@ -67,24 +76,29 @@ class Writer final : public Engine {
 
   void EndStep() override {
     if (!step_) refuse("EndStep was called without BeginStep");
+    set_in_step(handle(), false);
     try {
       PerformPuts();
+      for (const auto& put : std::exchange(held_, {})) put();
+      for (const auto& [name, put] : std::exchange(values_, {})) put();
       put_attributes();
       step_->submit();
     } catch (...) {
       sent_ = {};  // The next step gives them all again.
+      held_.clear();
+      values_.clear();
       std::exchange(step_, std::nullopt)->abandon();
       throw;
     }
     step_.reset();
   }
 
-  size_t Steps() const override { return output_ ? output_->next_step() - (step_ ? 1 : 0) : 0; }
+  size_t Steps() const override { return current_step(); }
 
   // As in BP5, a file has at least one step, so a rank with nothing to put does not hold up the others.
   void DoClose(int /*transport*/) override {
     if (is_closed_) return;
-    if (!output_) step();
+    if (!has_steps_) step();
     if (step_) EndStep();
     is_closed_ = true;
     std::exchange(output_, nullptr)->close();
@@ -105,18 +119,28 @@ class Writer final : public Engine {
 #undef TIDEPOOL_SPAN
 
  private:
+  size_t current_step() const override { return is_closed_ ? 0 : output().next_step() - (step_ ? 1 : 0); }
+
+  Output& output() const {
+    if (!output_)
+      output_ = std::make_unique<Output>(settings_, opening(), m_OpenMode == adios2::Mode::Append);
+    return *output_;
+  }
+
   // A Put outside any step begins one.
   const tidepool::StepWriter& step() {
     if (step_) return *step_;
     if (is_closed_) refuse("the engine has been closed");
-    if (!output_) {
-      const Opening opened = opening();
+    if (has_derived_variables(m_IO)) refuse("derived variables cannot be stored");
+    if (!has_steps_) {
       forward_data_writes(handle());
-      output_ = std::make_unique<Output>(settings_, opened, m_OpenMode == adios2::Mode::Append);
-      rank_ = opened.rank;
+      rank_ = opening().rank;
     }
-    current_step_ = output_->next_step();
-    return step_.emplace(output_->begin_step());
+    step_.emplace(output().begin_step());
+    has_steps_ = true;
+    shapes_.clear();
+    set_in_step(handle(), true);
+    return *step_;
   }
 
   template <class T>
@@ -124,7 +148,7 @@ class Writer final : public Engine {
     const ShapeID kind = variable.ShapeID();
     std::string stored =
         stored_variable_name(variable.Name(), kind != ShapeID::GlobalArray && kind != ShapeID::GlobalValue);
-    if (stored != variable.Name() || std::same_as<T, char>)
+    if (stored != variable.Name() || sizeof(T) == 1)  // It may have been a char in an earlier step.
       variable_notes_[note_key("variable", stored)] = Note{variable.Name(), variable.Type()}.stored();
     return stored;
   }
@@ -136,14 +160,22 @@ class Writer final : public Engine {
   void put(adios2::Variable<std::string> variable, const std::string* text, bool /*may_wait*/) {
     if (variable.ShapeID() != ShapeID::GlobalValue)
       refuse("variable {}: a string must be a global value", quoted_text(variable.Name()));
-    step().put(name_for(variable), *text);
+    put_value(name_for(variable), *text);
+  }
+
+  // The step's last one counts.
+  template <class T>
+  void put_value(const std::string& name, const T& value) {
+    step();
+    values_[name] = [this, name, value] { step_->put(name, value); };
   }
 
   template <tidepool::Value T>
   void put(adios2::Variable<T> variable, const T* values, bool may_wait) {
-    const tidepool::StepWriter& open_step = step();
-    if (variable.ShapeID() == ShapeID::GlobalValue) return open_step.put(name_for(variable), *values);
+    if (variable.ShapeID() == ShapeID::GlobalValue) return put_value(name_for(variable), *values);
+    step();
     Block block = block_of(variable);
+    if (block.may_grow) shapes_.insert_or_assign(block.field.name, block.field.shape);
     // Arrays are read when BP5 reads them, since programs have come to rely on that.
     const size_t cells = cells_in(block.memory.shape);
     if (may_wait && cells * sizeof(T) >= adios2::DefaultMinDeferredSize &&
@@ -172,6 +204,7 @@ class Writer final : public Engine {
     const Dims shape = reordered(variable.Shape());
     if (block.kind == ShapeID::GlobalArray) {
       block.field.shape = axes_from(shape);
+      block.may_grow = !has_constant_shape(core_of(variable));
       block.field.holes = !std::integral<T>;  // Integers have no value that could mark a hole.
     } else if (block.kind == ShapeID::JoinedArray &&
                !std::equal(shape.begin() + 1, shape.end(), block.count.begin() + 1, block.count.end())) {
@@ -191,6 +224,16 @@ class Writer final : public Engine {
   void send(const Block& block, const T* values) {
     if (block.kind != ShapeID::GlobalArray) return send_rows(block, values);
     if (cells_in(block.count) == 0) return;
+    if (!block.may_grow) return send_box(block, values);
+    held_.emplace_back([this, last = block, copy = packed(block, values)]() mutable {
+      last.field.shape = shapes_.at(last.field.name);
+      last.memory = Window::whole(last.count);
+      send_box(last, std::exchange(copy, {}).data());
+    });
+  }
+
+  template <class T>
+  void send_box(const Block& block, const T* values) {
     tidepool::Axes strides = axes_from(block.count);
     for (int axis = 0; axis < strides.size(); ++axis) strides[axis] = block.memory.stride(axis);
     step_->put(block.field, axes_from(block.start),
@@ -199,11 +242,10 @@ class Writer final : public Engine {
 
   template <class T>
   void send_rows(const Block& block, const T* values) {
-    std::vector<T> packed;
+    std::vector<T> copy;
     if (block.memory.shape != block.count) {
-      packed.resize(cells_in(block.count));
-      copy_box(values, block.memory, packed.data(), Window::whole(block.count), block.count, sizeof(T));
-      values = packed.data();
+      copy = packed(block, values);
+      values = copy.data();
     }
     tidepool::Field column = block.field;
     column.name = block.kind == ShapeID::LocalArray ? kLocalColumn : kJoinedColumn;
@@ -221,17 +263,24 @@ class Writer final : public Engine {
   void put_attributes() {
     StoredAttributes now = stored_attributes(m_IO);
     now.notes.merge(variable_notes_);
+    // Each rank of openPMD takes it from its own clock.
+    if (rank_ != 0 && now.of_run.contains("/openPMD")) now.of_run.erase("/date");
     step_->set_attributes(changes(now.of_run, sent_.of_run));
     const tidepool::Field notes{.name = kNotesField, .attributes = changes(now.notes, sent_.notes)};
     if (rank_ == 0 || !notes.attributes.empty()) step_->put(notes, kFormatVersion);
   }
 
-  std::unique_ptr<Output> output_;
+  mutable std::unique_ptr<Output> output_;
   std::optional<tidepool::StepWriter> step_;
   size_t rank_ = 0;
+  bool has_steps_ = false;
   bool is_closed_ = false;
   std::vector<std::function<void()>> deferred_;
   std::set<std::string> deferred_rows_;
+  // Until the step ends, when the last shape or value of each is known.
+  std::vector<std::function<void()>> held_;
+  std::map<std::string, tidepool::Axes> shapes_;
+  std::map<std::string, std::function<void()>> values_;
   Attributes variable_notes_;
   StoredAttributes sent_;
 };

@@ -52,7 +52,7 @@ TIDEPOOL_API tidepool_status tidepool_step_begin_within(tidepool_sim* sim, int64
                                                         double seconds);
 
 /* For a job that appends: the number after the last step that all writers have saved, in the newest run of
- * this simulation that has one, or else 0. Deleted steps count. It reads the store, and waits while the pool
+ * this simulation that has one, or else 0. Deleted steps count. It asks the pool, and waits while that
  * publishes such steps: TIDEPOOL_UNAVAILABLE after `open_timeout` without headway. */
 TIDEPOOL_API tidepool_status tidepool_step_after_saved(tidepool_sim* sim, int64_t* number);
 

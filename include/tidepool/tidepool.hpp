@@ -49,6 +49,9 @@ class Simulation {
     return number;
   }
 
+  // For the C interface.
+  [[nodiscard]] tidepool_sim* handle() const { return handle_.get(); }
+
  private:
   std::shared_ptr<tidepool_sim> handle_;
 };
@@ -100,6 +103,9 @@ class Pool {
 
   // Flushes every run and hangs up. The error names what was not saved, or cannot be published.
   void close(double seconds = TIDEPOOL_FOREVER) const { check(tidepool_close(handle_.get(), seconds)); }
+
+  // For the C interface.
+  [[nodiscard]] tidepool_pool* handle() const { return handle_.get(); }
 
  private:
   std::shared_ptr<tidepool_pool> handle_;

@@ -1,9 +1,11 @@
-# An ADIOS2 append needs the store
+# An ADIOS2 append needed the store
 
-This is not fixed. Release 0.3.0 does not have it.
+**Found** by a tester of the fixes. A writer whose machine had no mount of the store could no longer append to its own file, also with `AppendAfterSteps`. No release has this bug.
 
-**Found** by a tester of the fixes. A writer whose machine has no mount of the store can no longer append to its own file, also with `AppendAfterSteps`.
+**Cause.** To [keep the right steps](append-replaced-kept-steps.md), the engine read them from the store.
 
-**Cause.** To keep the steps that an append must keep, the engine now reads them from the store. The pool would have to tell it instead. The earlier bug lost steps, so its fix stays.
+**Fix.** A helper reads them, in answer to LIST_RUN_ENDS. The parameter that stood in for the look is gone.
 
-**Test.** None yet.
+**Test.** `test_appending_needs_no_sight_of_the_store`.
+
+**Cost.** A new message. The ranks that ask one helper together share a look.

@@ -7,5 +7,3 @@
 **Fix.** Every append looks. The counter serves only if no other program's run has followed, since the program's own last steps may not be complete yet.
 
 **Test.** `test_appending_keeps_what_another_program_has_appended_meanwhile` and the next.
-
-**Cost.** Ranks that cannot read the store must give `AppendAtStep`. Guessing after a failed read would have kept the bug for outages.

@@ -6,4 +6,8 @@
 
 **Cause.** `BetweenStepPairs` is always false for this engine, and `bindings/adios2/writer.cpp` refuses the other two.
 
-**Not fixed.** `test_the_engine_takes_the_ordinary_calls_that_bp5_takes` is expected to fail.
+**Fix.** The engine sets ADIOS2's own flag. It holds values, and arrays without constant dimensions, until `EndStep`, and gives each the value or shape of its last `Put`, as BP5 does.
+
+**Tests.** `test_random_calls` and `test_a_stream_may_write_before_its_loop_over_steps`.
+
+**Cost.** Such an array is copied twice, and a rank holds a step's worth of them, as with BP5. They no longer leave before `EndStep`. This has not been timed. Ranks must still agree on the last shape.

@@ -6,4 +6,8 @@
 
 **Cause.** They come from the analysis, which counts only finite values.
 
-**Not fixed.** It has no test yet.
+**Fix.** A variable whose analysis has counted an infinite value is read for its extremes.
+
+**Test.** `test_random_calls`.
+
+**Cost.** That read, and the step's description if any variable has a hole or a NaN.

@@ -2,6 +2,7 @@
 
 import difflib
 import json
+import os
 import pickle
 
 import numpy as np
@@ -12,6 +13,7 @@ from support.build import ROOT
 from support.writing import published
 
 EXAMPLES = ROOT / "examples/adios2"
+SEEDS = int(os.environ.get("TIDEPOOL_ADIOS2_SEEDS", 16))
 
 TO_PICKLE = """
 import pickle
@@ -102,3 +104,13 @@ def test_warpx_writes_and_openpmd_reads(site):
              "--inconfig", json.dumps({"adios2": {"engine": engine}}),
              "--outconfig", json.dumps({"iteration_encoding": "variable_based"}))
     assert_stored(site, "slab", arrays_in_bp5(site, "copy.bp5"))
+
+
+def test_random_calls(site):
+    printed = []
+    for choose in lambda: site.use("BP5"), site.use_pool:
+        choose()
+        program = site.adios2 / "bin/python", "-m", "mpi4py", ROOT / "tests/adios2/random_calls.py"
+        printed.append(site.run(*program, 0, SEEDS, ranks=2).stdout.splitlines())
+    assert len(printed[0]) > 30 * SEEDS
+    assert not "\n".join(difflib.unified_diff(*printed))

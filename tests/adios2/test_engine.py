@@ -6,24 +6,10 @@ import numpy as np
 import pytest
 
 import tidepool
+from support.adios2_site import WRITE, values_in
 from support.build import BUILD
 from support.processes import wait_until
 from support.writing import published
-
-WRITE = """
-def write(path, mode, *values):
-    with adios2.Stream(io, path, mode) as file:
-        for value in values:
-            file.begin_step()
-            file.write("n", np.array(value))
-            file.end_step()
-"""
-
-
-def values_in(site, simulation, last):
-    published(site.pool, simulation, last)
-    timeline = tidepool.results(site.pool.store).timeline(simulation)
-    return [timeline[number]["n"][...] for number in timeline.steps()]
 
 
 def test_what_cannot_be_stored_is_refused(site):
@@ -161,7 +147,7 @@ def test_appending_waits_for_steps_that_are_saved_and_unpublished(site):
     blocker = site.pool.store / "behind/first/steps/000000000001"
     blocker.write_text("A file in the place of a step's folder keeps it from being published.")
     with tidepool.connect(site.pool.file) as pool:
-        sim = pool.open("behind", "first", writer=0, writers=1)
+        sim = pool.open("behind", "first", writer=0, writers=1, attributes={"adios2_mode": "Write"})
         for number in 1, 2:
             with sim.step(number) as step:
                 step.put("n", number)
@@ -241,9 +227,6 @@ def test_appending_keeps_all_steps_if_there_are_fewer_than_it_is_told_to_keep(si
     for value in range(3):
         site.python(WRITE + f"write('few.bp', 'a', {value})")
     assert values_in(site, "few", 2) == [0, 1, 2]
-    site.use_pool(AppendAtStep=2)
-    site.python(WRITE + "write('few.bp', 'a', 7); write('few.bp', 'a', 8)")
-    assert values_in(site, "few", 3) == [0, 1, 7, 8]
 
 
 def test_a_deferred_array_is_read_at_a_data_write(site):
@@ -299,4 +282,4 @@ file.Close()
 """.replace("{STORE}", str(site.pool.store)), ranks=2, check=False)
     assert "disagree on attribute 'date'" in done.stderr
     steps = list(tidepool.results(site.pool.store)["troubled"].follow(timeout=20))
-    assert [step.attributes for step in steps] == [{"title": "jet"}] * 2
+    assert [step.attributes for step in steps] == [{"title": "jet", "adios2_mode": "Write"}] * 2

@@ -6,8 +6,25 @@ from xml.sax.saxutils import quoteattr
 
 import pytest
 
+import tidepool
 from support import conda
 from support.build import BUILD, run_program
+from support.writing import published
+
+WRITE = """
+def write(path, mode, *values):
+    with adios2.Stream(io, path, mode) as file:
+        for value in values:
+            file.begin_step()
+            file.write("n", np.array(value))
+            file.end_step()
+"""
+
+
+def values_in(site, simulation, last):
+    published(site.pool, simulation, last)
+    timeline = tidepool.results(site.pool.store).timeline(simulation)
+    return [timeline[number]["n"][...] for number in timeline.steps()]
 
 
 class Site:
@@ -37,10 +54,10 @@ class Site:
         launcher = [self.adios2 / "bin/mpiexec", "-n", ranks] if ranks else []
         return run_program(*launcher, *command, cwd=self.dir, env=self.variables | variables, check=check)
 
-    def python(self, script, **options):
+    def python(self, script, under=(), **options):
         start = ("import adios2, numpy as np\nadios = adios2.Adios('adios2.xml')\n"
                  "io = adios.declare_io('output')\n")
-        return self.run(self.adios2 / "bin/python", "-c", start + script, **options)
+        return self.run(*under, self.adios2 / "bin/python", "-c", start + script, **options)
 
     def compiled(self, program, *arguments):
         return self.run(BUILD / "bin" / program, *arguments, LD_LIBRARY_PATH=str(self.adios2 / "lib")).stdout

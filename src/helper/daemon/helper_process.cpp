@@ -13,6 +13,7 @@
 #include "common/base/machine.hpp"
 #include "common/net/event_loop.hpp"
 #include "helper/daemon/addresses.hpp"
+#include "helper/daemon/append_desk.hpp"
 #include "helper/daemon/late_store.hpp"
 #include "helper/daemon/owner_desk.hpp"
 #include "helper/daemon/restart.hpp"
@@ -135,6 +136,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   Helper helper(config, env);
   Revocations revocations(helper.node(), env.network, store, config.dir);
   OwnerDesk owner_desk(helper.node());
+  AppendDesk append_desk(helper.node());
   upkeep::Dean dean(helper.node());
   upkeep::Visitor visitor(helper.node(), helper.users());
   helper.on_upkeep_due(std::bind_front(&upkeep::Dean::note_published, &dean));

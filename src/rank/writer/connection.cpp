@@ -1,6 +1,7 @@
 #include "rank/writer/connection.hpp"
 
 #include "common/protocol/check.hpp"
+#include "common/protocol/run_ends.hpp"
 #include "rank/writer/thread.hpp"
 
 namespace tp {
@@ -53,6 +54,7 @@ void Connection::ask(Declaration run, Request request, Duration timeout, Done<ty
       std::move(done));
 }
 template void Connection::ask(Declaration, CheckRun, Duration, Done<RunProgress>);
+template void Connection::ask(Declaration, ListRunEnds, Duration, Done<std::vector<RunEnd>>);
 
 void Connection::find_run(Declaration declaration, Starter starter, Duration timeout,
                           Done<std::string> done) {

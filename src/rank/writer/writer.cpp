@@ -51,17 +51,21 @@ Writer::Writer(const std::filesystem::path& path, const PoolFile& pool, const Wr
       connection_(path, pool, options.encode, options.sharing),
       background_(start_background_thread("tidepool-put", [this] { work_in_background(); })) {}
 
+Result<std::string> Writer::name_run(const std::string& simulation, const Launch& launch) {
+  if (!launch.starter) return launch.run;
+  const Declaration wish{.id = {simulation, launch.run}};
+  return wait_for_answer<std::string>(
+      [&](auto done) { connection_.find_run(wish, *launch.starter, options_.open_timeout, done); });
+}
+
 Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   declaration.id.run = launch.run;
   auto checked = normalize(std::move(declaration));
   if (!checked) return fail(checked.error());
   const Instant deadline = now() + options_.open_timeout;
-  if (launch.starter) {
-    const auto run = wait_for_answer<std::string>(
-        [&](auto done) { connection_.find_run(*checked, *launch.starter, options_.open_timeout, done); });
-    if (!run) return fail(run.error());
-    checked->id.run = *run;
-  }
+  const Result<std::string> named = name_run(checked->id.name, launch);
+  if (!named) return fail(named.error());
+  checked->id.run = *named;
   const auto opened = wait_for_answer<Connection::OpenRun>(
       [&](auto done) { connection_.open(*checked, deadline - now(), done); });
   if (!opened) return fail(opened.error());
@@ -73,6 +77,7 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
                  ? *known
                  : runs_.emplace_back(std::move(*checked), opened->handle, std::move(launch));
   run.watch.note_in_store();
+  run.was_finished = opened->is_finished;
   if (opened->is_finished) run.watch.skip_joining();
   work_.notify_one();
   if (run.launch.is_alone()) return &run;
@@ -142,6 +147,12 @@ void Writer::ask_about(Run& run, Lock lock) {
 Result<RunProgress> Writer::progress_of(const Declaration& run) {
   const CheckRun question{.run = run.id, .visit = {.leaving = true}};
   return wait_for_answer<RunProgress>([&](auto done) { connection_.ask(run, question, kAskTime, done); });
+}
+
+Result<std::vector<RunEnd>> Writer::list_ends(const ListRunEnds& request, Duration timeout) {
+  const Declaration about{.id = {request.name, request.after}};
+  return wait_for_answer<std::vector<RunEnd>>(
+      [&](auto done) { connection_.ask(about, request, timeout, done); });
 }
 
 void Writer::reopen(Run& run) {

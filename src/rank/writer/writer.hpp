@@ -5,6 +5,7 @@
 #include <deque>
 #include <list>
 
+#include "common/protocol/run_ends.hpp"
 #include "rank/writer/backlog.hpp"
 #include "rank/writer/connection.hpp"
 #include "rank/writer/interruption.hpp"
@@ -60,7 +61,8 @@ class Writer {
     const Session::RunHandle handle;
     const Launch launch;
     const std::shared_ptr<Attendance> attendance;
-    Backlog backlog{declaration};  // These are guarded by the Writer's mutex.
+    std::atomic<bool> was_finished = false;  // When it was last opened.
+    Backlog backlog{declaration};            // These are guarded by the Writer's mutex.
     Watch watch;
     std::map<uint32_t, SeatSteps> seats;
     KnownFields fields;
@@ -75,6 +77,8 @@ class Writer {
   Writer(const std::filesystem::path& path, const PoolFile& pool, const WriterOptions& options);
   ~Writer() { stop(); }
 
+  // The name that open() would give the run.
+  Result<std::string> name_run(const std::string& simulation, const Launch& launch);
   // `launch` names the run.
   Result<Run*> open(Declaration declaration, Launch launch);
   Result<SendReport> send(Run& run, const UserBlock& block);
@@ -113,6 +117,7 @@ class Writer {
   void say(const LastWord& word);
   // Asks once about any run, without counting as one of its writers.
   Result<RunProgress> progress_of(const Declaration& run);
+  Result<std::vector<RunEnd>> list_ends(const ListRunEnds& request, Duration timeout);
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] Duration open_timeout() const { return options_.open_timeout; }

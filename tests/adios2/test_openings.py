@@ -1,0 +1,177 @@
+"""Files that are opened again and again: by other programs, other ranks, and readers."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from faults.rig.network import namespaces_unavailable
+from support.adios2_site import WRITE, values_in
+from support.build import TIDEPOOL
+from support.processes import wait_until
+from support.writing import published
+
+# other(parameters, ...) writes from another program.
+OTHER = WRITE + f"""
+import subprocess, sys
+def other(parameters, *arguments):
+    start = "import adios2, numpy as np; adios = adios2.Adios('adios2.xml'); io = adios.declare_io('output')"
+    rest = f"io.set_parameters({{parameters}}); write(*{{arguments}})"
+    subprocess.run([sys.executable, "-c", start + {WRITE!r} + rest], check=True)
+"""
+
+
+def test_appending_needs_no_sight_of_the_store(site):
+    if reason := namespaces_unavailable():
+        pytest.skip(reason)
+    hidden = "unshare", "--mount", "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', site.pool.store
+    site.use_pool()
+    site.python(OTHER + """
+write("blind.bp", "w", 0); write("blind.bp", "a", 1, 9)
+other({"AppendAfterSteps": "2"}, "blind.bp", "a", 2)
+other({}, "blind.bp", "a", 3)""", under=hidden)
+    assert values_in(site, "blind", 3) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("name, own, others", [("alike", {"Run": "case"}, {"Run": "case.1"}),
+                                               ("same", {"Run": "case"}, {"Run": "case"}),
+                                               ("unfinished", {"Finish": "false"}, {})])
+def test_appending_keeps_another_program_s_steps(site, name, own, others):
+    site.use_pool(Name=name, **own)
+    site.python(OTHER + f"write('f', 'w', 0, 1); other({others}, 'f', 'a', 2, 3); write('f', 'a', 4)")
+    assert values_in(site, name, 4) == [0, 1, 2, 3, 4]
+
+
+def test_a_run_that_is_left_open_drops_the_steps_that_it_is_told_to(site):
+    site.use_pool(Finish="false", AppendAfterSteps=2)
+    site.python(WRITE + "write('cut.bp', 'w', 0, 1, 9); write('cut.bp', 'a', 2, 3)")
+    assert values_in(site, "cut", 3) == [0, 1, 2, 3]
+
+
+def test_a_reader_gets_no_earlier_steps_of_a_file_that_is_being_written_anew(site):
+    site.use_pool()
+    writing = WRITE + """
+import os, time
+write("anew.bp", "w", 0, 1)
+with adios2.Stream(io, "anew.bp", "w") as file:
+    file.write("n", np.array(100))
+    open("writing", "w").close()
+    while not os.path.exists("asked"):
+        time.sleep(0.05)"""
+    with ThreadPoolExecutor() as threads:
+        writer = threads.submit(site.python, writing)
+        wait_until(lambda: (site.dir / "writing").exists() or writer.done(), timeout=120)
+        read = site.python("""
+with adios2.Stream(io, "anew.bp", "r") as file:
+    print(file.begin_step(timeout=0.1).name)
+    open("asked", "w").close()
+    for _ in file.steps():
+        print(file.read("n"))""").stdout
+    assert read.split() == ["NotReady", "100"]
+
+
+def test_a_reader_that_lags_gets_the_steps_of_a_restart(site):
+    site.use_pool()
+    assert site.python(OTHER + """
+import time
+other({}, "lag.bp", "w", 0, 1, 2)
+with adios2.Stream(io, "lag.bp", "r") as file:
+    for _ in file.steps():
+        print(file.read("n"))
+        if file.current_step() == 0:
+            other({"AppendAfterSteps": "2"}, "lag.bp", "a", 102, 103)
+            time.sleep(1)  # The longest rest between its looks.
+""").stdout.split() == ["0", "1", "102", "103"]
+
+
+def test_an_attribute_that_has_been_read_may_be_changed(site):
+    site.use_pool()
+    site.compiled("adios2_restart")
+    assert published(site.pool, "restarts", 1).attributes["cycle"] == 2
+
+
+def test_the_ranks_of_openpmd_may_differ_in_their_date(site):
+    site.use_pool()
+    site.python("""
+from mpi4py import MPI
+adios = adios2.Adios("adios2.xml", MPI.COMM_WORLD)
+with adios2.Stream(adios.declare_io("output"), "dated.bp", "w", MPI.COMM_WORLD) as file:
+    file.write_attribute("/openPMD", "1.1.0")
+    file.write_attribute("/date", f"12:00:0{MPI.COMM_WORLD.rank}")""", ranks=2)
+    assert published(site.pool, "dated", 0).attributes["/date"] == "12:00:00"
+
+
+def test_a_stream_may_write_before_its_loop_over_steps(site):
+    dumps = []
+    for choose in lambda: site.use("BP5"), site.use_pool:
+        choose()
+        site.python("""
+with adios2.Stream(io, "early.bp", "w") as file:
+    file.write("mesh", np.ones(3), [3], [0], [3])
+    for number, _ in enumerate(file.steps(3)):
+        file.write("n", np.array(number))""")
+        dumps.append(site.dump("early.bp"))
+    assert dumps[0] == dumps[1] != []
+
+
+def test_an_attribute_is_read_in_its_latest_type(site):
+    site.use_pool(Name="retyped", Finish="false")
+    site.python("""
+for number, time in enumerate([np.int32(0), 0.5, np.float32(0.5)]):
+    io.remove_all_attributes()
+    with adios2.Stream(io, f"out{number}.bp", "w") as file:
+        file.write_attribute("times", np.array([time, time]))""")
+    site.pool.run("close", "retyped")
+    assert site.python("""
+with adios2.Stream(io, "retyped", "r") as file:
+    for _ in file.steps():
+        print(file.read_attribute("times")[0], file.read_attribute("times").dtype)
+""").stdout.splitlines() == ["0 int32", "0.5 float64", "0.5 float32"]
+
+
+def test_appending_counts_the_steps_of_a_deleted_run(site):
+    site.use_pool()
+    site.python(WRITE + "write('expired.bp', 'w', 0, 1)")
+    site.pool.run("close", "expired")
+    site.pool.run("rm", "expired", "--all")
+    site.python(WRITE + "write('expired.bp', 'a', 2)")
+    assert published(site.pool, "expired", 0).number == 2
+
+
+@pytest.mark.parametrize("name", ["died", "closed"])
+def test_a_reader_stays_with_its_job_if_a_later_one_ends_without_a_step(site, name):
+    site.use_pool(Name=name)
+    close = [str(TIDEPOOL), "close", str(site.pool.dir), name, "--run", "stray"]
+    assert site.python(OTHER + f"""
+def write_on(*values):
+    other({{"Run": "job", "Finish": "false"}}, "f", "a", *values)
+write_on(0)
+with adios2.Stream(io, "f", "r") as file:
+    for _ in file.steps(timeout=60):
+        print(file.read("n"))
+        if file.current_step() == 0:
+            stray = adios2.Adios("adios2.xml")
+            its_io = stray.declare_io("output")
+            its_io.set_parameter("Run", "stray")
+            its_io.open("f", adios2.bindings.Mode.Write).current_step()
+            subprocess.run({close if name == "closed" else ["true"]}, check=True, capture_output=True)
+            write_on(1)
+        elif file.current_step() == 1:
+            write_on(2)
+        else:
+            break""").stdout.split() == ["0", "1", "2"]
+
+
+def test_appending_waits_for_the_program_s_own_steps_too(site):
+    blocker = site.pool.store / "own/r/steps/000000000001"
+    site.use_pool(Run="r", OpenTimeoutSecs=5)
+    done = site.python(WRITE + f"""
+import pathlib
+with adios2.Stream(io, "own.bp", "w") as file:
+    for _ in file.steps(2):
+        blocker = pathlib.Path("{blocker}")
+        blocker.parent.mkdir(exist_ok=True)
+        blocker.touch()
+        file.write("n", np.array(0))
+write("own.bp", "a", 2)""", check=False)
+    blocker.unlink()
+    assert "has yet to publish" in done.stderr
