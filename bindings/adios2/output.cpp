@@ -126,7 +126,13 @@ void finish_run(Output::History& history) {
     }
   };
   // An error such as a disputed attribute is told once, in place of finishing. No later Close could finish.
-  const auto finish = [&] { connection.simulation.finish(history.next_step - 1); };
+  const auto finish = [&] {
+    tidepool_status status = TIDEPOOL_UNAVAILABLE;
+    while (status == TIDEPOOL_UNAVAILABLE)  // It outlasts an outage, as the flush does.
+      status = tidepool_finish(connection.simulation.handle(), history.next_step - 1, TIDEPOOL_FOREVER);
+    tidepool::check(status);
+  };
+  attempt([&] { connection.simulation.flush(); });
   attempt(finish);
   if (failure) attempt(finish);
   attempt([&] { connection.pool.close(); });

@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import tidepool
 from faults.rig.network import namespaces_unavailable
 from support.adios2_site import WRITE, values_in
 from support.build import TIDEPOOL
@@ -175,3 +176,24 @@ with adios2.Stream(io, "own.bp", "w") as file:
 write("own.bp", "a", 2)""", check=False)
     blocker.unlink()
     assert "has yet to publish" in done.stderr
+
+
+def test_closing_outlasts_an_outage(site, make_pool):
+    site.pool = make_pool(3)
+    site.use_pool()
+    site.python(f"""
+import glob, os, signal, time
+def signal_helpers(sent):
+    for pid in {list(site.pool.helper_pids().values())}:
+        os.kill(pid, sent)
+with adios2.Stream(io, "outage.bp", "w") as file:
+    file.write("n", np.array(0))
+    file.end_step()
+    while not glob.glob("{site.pool.store}/outage/*/manifests/*"):
+        time.sleep(0.05)
+    signal_helpers(signal.SIGSTOP)
+    if os.fork() == 0:
+        time.sleep(27)  # Two calls of finish.
+        signal_helpers(signal.SIGCONT)
+        os._exit(0)""")
+    assert len(list(tidepool.results(site.pool.store)["outage"].follow(timeout=60))) == 1
