@@ -76,5 +76,6 @@ A file left by each process that loads the library would catch those that die af
 
 - If ranks deal out steps differently each time, a second simulation's rank may happen to send only later steps than the first's did.
 - One program that runs two simulations of one name makes the calls of one that connects for each output.
-- A helper whose monotonic clock stands still, as in a frozen virtual machine, makes a launch seem younger.
+- A helper whose monotonic clock stands still, as in a frozen virtual machine, makes a launch seem younger. No clock of that machine need show the pause. Only stamps from two machines would, and that has not been built.
 - A cluster whose job numbers start again can give a step the port of its namesake. For the default range of ports that is one chance in about 28,000.
+  The mark now has `SLURM_JOB_START_TIME` too, which ends that where Slurm sets it. Only `Launcher.JobsOfOneNumberAndPortDifferInTheirStart` shows it.

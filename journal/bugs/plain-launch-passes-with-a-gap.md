@@ -12,7 +12,9 @@
 | A rank never opens the run | It is slow, and opens it later. Until then it does not even know the pool |
 | A rank is killed, or calls `_exit` | It is paused or cut off |
 
-**Workers.** A rank that opens the run only in its workers could give up its seat as it exits, if it knew the run. It does not: the pool's file and the declaration are in the workers' memory.
-Passing them back needs a channel that also reaches spawned workers, and an exit handler in a process that has never called the library. That has not been built.
+**Forked workers are fixed.** A rank that opened the run only in its workers did not know it, and so never gave up its seat. They now leave the pool's path and the declaration in memory that the rank has mapped as the library loaded.
+It has no lock and no descriptor, since a worker may be killed or close its files. A spawned worker does not inherit it, so that case is left.
 
-**Test.** `test_a_plain_launch_fails_for_a_block_that_is_never_sent` is expected to fail.
+**Cost.** 8 MiB of address space in each rank, of which one page is used.
+
+**Tests.** `test_and_so_is_that_of_a_rank_that_has_gone[worker]`. `test_a_plain_launch_fails_for_a_block_that_is_never_sent` is expected to fail.

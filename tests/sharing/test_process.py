@@ -156,7 +156,7 @@ def test_without_the_program_a_rank_sends_by_itself(ranks, program):
     assert ranks.end() == [0] and rank.stderr.read() == b""
 
 
-def test_a_rank_sends_by_itself_if_a_stranger_has_the_name(ranks):
+def name_of_an_ended_uplink(ranks):
     first = ranks.start(2, 0)
     [uplink] = ranks.await_saved(1)
     sockets = [line.split() for line in Path("/proc/net/unix").read_text().splitlines()[1:]]
@@ -165,8 +165,25 @@ def test_a_rank_sends_by_itself_if_a_stranger_has_the_name(ranks):
     ranks.processes.remove(first)
     first.kill()
     wait_until(lambda: not is_running(uplink), what="the uplink to end")
+    return "\0" + name[1:]
+
+
+def test_a_rank_has_an_uplink_though_another_user_has_its_name(ranks):
+    if os.geteuid() != 0:
+        pytest.skip("another user's socket needs root")
+    name = name_of_an_ended_uplink(ranks)
+    with socket.socket(socket.AF_UNIX) as listening, socket.socket(socket.AF_UNIX) as bound:
+        for squatter, taken in (listening, name), (bound, name + "-2"):
+            os.fchown(squatter.fileno(), 65534, 65534)
+            squatter.bind(taken)
+        listening.listen()
+        ranks.start(2, 1)
+        assert len(ranks.await_saved(2)) == 1 and ranks.end() == [0, 1]
+
+
+def test_a_rank_sends_by_itself_if_a_stranger_has_the_name(ranks):
     with socket.socket(socket.AF_UNIX) as stranger:
-        stranger.bind("\0" + name[1:])
+        stranger.bind(name_of_an_ended_uplink(ranks))
         stranger.listen()
         stranger.settimeout(60)
         second = ranks.start(2, 1)

@@ -171,6 +171,13 @@ TEST(Launcher, ThePartsOfAHeterogeneousStepAreOneLaunch) {
   EXPECT_NE(mark(kStep, "4000"), mark(kStep, "4001"));
 }
 
+TEST(Launcher, JobsOfOneNumberAndPortDifferInTheirStart) {
+  const auto mark = [](const char* time) {
+    return mark_of(find_launch(with(kStep + Variables{{"SLURM_JOB_START_TIME", time}})));
+  };
+  EXPECT_NE(mark("1800000000"), mark("1800086400"));
+}
+
 TEST(Launcher, ProcessesThatAreEndedTogetherAreOneJob) {
   EXPECT_EQ(find_job(with({})), "");
   EXPECT_EQ(find_job(with(kJob, 1)), find_job(with(kJob, 2)));

@@ -1,5 +1,8 @@
 #include "common/net/local_socket.hpp"
 
+#include <linux/rtnetlink.h>
+#include <linux/sock_diag.h>
+#include <linux/unix_diag.h>
 #include <pthread.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -9,6 +12,9 @@
 #include <cerrno>
 #include <map>
 #include <mutex>
+#include <set>
+#include <string>
+#include <vector>
 
 namespace tp::net {
 namespace {
@@ -68,7 +74,49 @@ int open_local(const Address& address, Use use) {
   return -1;
 }
 
+void note_if_anothers(nlmsghdr* message, std::set<std::string>& names) {
+  std::string name;
+  bool is_anothers = false;
+  size_t left = NLMSG_PAYLOAD(message, sizeof(unix_diag_msg));
+  for (auto* fact = reinterpret_cast<rtattr*>(static_cast<unix_diag_msg*>(NLMSG_DATA(message)) + 1);
+       RTA_OK(fact, left); fact = RTA_NEXT(fact, left)) {
+    if (fact->rta_type == UNIX_DIAG_NAME) name.assign(static_cast<char*>(RTA_DATA(fact)), RTA_PAYLOAD(fact));
+    if (fact->rta_type == UNIX_DIAG_UID) is_anothers = *static_cast<uid_t*>(RTA_DATA(fact)) != ::geteuid();
+  }
+  if (is_anothers && name.starts_with('\0')) names.insert(name.replace(0, 1, 1, '@'));
+}
+
+// Connecting would not show the owner of one that does not listen. Empty if the kernel does not tell.
+std::set<std::string> others_addresses() {
+  constexpr size_t kAnswerBytes = 32 << 10;
+  const struct {
+    nlmsghdr head{NLMSG_LENGTH(sizeof(unix_diag_req)), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST | NLM_F_DUMP};
+    unix_diag_req body{
+        .sdiag_family = AF_UNIX, .udiag_states = ~0U, .udiag_show = UDIAG_SHOW_NAME | UDIAG_SHOW_UID};
+  } request;
+  std::set<std::string> names;
+  std::vector<nlmsghdr> answer(kAnswerBytes / sizeof(nlmsghdr));
+  const int kernel = ::socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
+  if (kernel < 0) return names;
+  ::send(kernel, &request, sizeof request, 0);
+  for (ssize_t got = 0; (got = ::recv(kernel, answer.data(), kAnswerBytes, 0)) > 0;) {
+    auto left = static_cast<size_t>(got);
+    for (nlmsghdr* message = answer.data(); NLMSG_OK(message, left); message = NLMSG_NEXT(message, left)) {
+      if (message->nlmsg_type == SOCK_DIAG_BY_FAMILY) note_if_anothers(message, names);
+    }
+  }
+  ::close(kernel);
+  return names;
+}
+
 }  // namespace
+
+Address unless_anothers(const Address& address) {
+  const std::set<std::string> taken = others_addresses();
+  Address free = address;
+  for (int count = 2; taken.contains(free); ++count) free = address + '-' + std::to_string(count);
+  return free;
+}
 
 int listen_local(const Address& address) {
   return open_local(address, [](int socket, const sockaddr* name, socklen_t size) {

@@ -15,6 +15,9 @@ inline bool is_local(std::string_view address) { return address.starts_with('@')
 int listen_local(const Address& address);
 int connect_local(const Address& address);
 
+// The address, or if another user has that, the first with "-2", "-3" and so on that none has.
+Address unless_anothers(const Address& address);
+
 // True unless it is a Unix socket whose peer is another user.
 bool peer_is_this_user(int socket);
 // Of a Unix socket. Nothing if it is another user's, and 0 if this PID namespace lacks it.

@@ -5,6 +5,7 @@
 #include "front/capi/calls.hpp"
 #include "rank/writer/exit_check.hpp"
 #include "rank/writer/main_thread.hpp"
+#include "rank/writer/workers_runs.hpp"
 
 namespace tp::capi {
 namespace {
@@ -14,7 +15,10 @@ namespace {
   prepare_exit_guard();
   (void)process_token();
   (void)random_key();
-  if (Surroundings().may_be_a_rank()) bequeath_lineage();
+  if (Surroundings().may_be_a_rank()) {
+    bequeath_lineage();
+    expect_workers();
+  }
   watch_main_thread();
 }
 

@@ -154,7 +154,8 @@ class Launchers {
     const bool has_parts =
         job_has_parts || (daemon && daemon->arguments.front().find('+') != std::string::npos);
     const std::string address =
-        text("SLURM_CLUSTER_NAME") + ' ' + (has_parts ? "" : text("SLURM_STEP_LAUNCHER_PORT"));
+        text("SLURM_CLUSTER_NAME") + ' ' +
+        (has_parts ? "" : text("SLURM_STEP_LAUNCHER_PORT") + text("SLURM_JOB_START_TIME"));
     launch.starter = {launch.run + label(".srun", hash_of(address))};
     launch.starter->may_be_a_part =
         !job_has_parts && number("SLURM_STEP_NUM_NODES") > 1 && (has_parts || !daemon);

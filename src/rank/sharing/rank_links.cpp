@@ -69,8 +69,8 @@ RankLinks::RankLinks(EventLoop& loop, Workers& workers, const std::filesystem::p
   if (!sharing) return;
   to_uplink_ = loop.client_network({"", pool.credentials.key});
   const std::string detail = serialize(std::tuple(::geteuid(), sharing->job, pool_file_path(path).string()));
-  const Address address =
-      fmt::format("@tidepool-uplink-{}-{:.32}", kWireVersion, derive_pool_id(pool.credentials.key, detail));
+  const Address address = net::unless_anothers(
+      fmt::format("@tidepool-uplink-{}-{:.32}", kWireVersion, derive_pool_id(pool.credentials.key, detail)));
   std::vector<std::string> command = sharing->command;
   command.push_back(path);
   // Asking for it costs the uplink a connection, so that is done once for each link.

@@ -4,6 +4,7 @@
 #include "rank/writer/notice.hpp"
 #include "rank/writer/thread.hpp"
 #include "rank/writer/waiting.hpp"
+#include "rank/writer/workers_runs.hpp"
 
 namespace tp {
 namespace {
@@ -91,6 +92,7 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
     return fail(Code::kInvalid, "another program has opened {} as rank {} of this launch: {}", name,
                 run.launch.rank, kRemedy);
   }
+  if (run.launch.seat && run.launch.is_worker) tell_rank_of({path_, run.declaration, *run.launch.seat});
   return &run;
 }
 
