@@ -209,3 +209,22 @@ def test_a_whole_scale_factor_truncates_nothing(simulation):
     for dataset in datasets(simulation):
         assert dataset["u"].values.tolist() == [[12.5]]
         assert isinstance(dataset["u"].encoding["scale_factor"], float), "newer xarrays take its type"
+
+
+def ncdump_of_zarr(simulation, *options):
+    def fill(step):
+        step.put("u", np.arange(3.0))
+        step.put("height", 2.5, static=True)
+
+    simulation.write([0], fill)
+    return run_program("ncdump", f"file://{simulation.export('zarr', *options)}#mode=zarr,file", check=False)
+
+
+def test_ncdump_reads_a_static_scalar_in_zarr(simulation):
+    done = ncdump_of_zarr(simulation)
+    assert done.returncode == 0 and "height = 2.5 ;" in done.stdout and "0, 1, 2 ;" in done.stdout
+
+
+def test_ncdump_reads_compressed_zarr_rightly_or_fails(simulation):
+    done = ncdump_of_zarr(simulation, "--compress", "--field", "u")
+    assert "0, 1, 2 ;" in done.stdout if done.returncode == 0 else done.returncode == 1

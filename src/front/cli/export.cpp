@@ -60,8 +60,9 @@ Result<> write(const Options& options, const std::vector<TimelinePart>& parts, N
     for (const std::string& remark : options.vtk.empty() ? dataset->remarks : vtk_remarks(*dataset))
       fmt::print(stderr, "{}.\n", remark);
     if (!options.compress) return;
-    fmt::print(stderr,
-               "A netCDF library without the zstd filter, such as Debian's, misreads compressed chunks.\n");
+    fmt::print(
+        stderr,
+        "A netCDF library without the zstd filter, such as Debian's, cannot read compressed chunks.\n");
   });
 }
 
@@ -90,7 +91,8 @@ Action define(CLI::App& app) {
   app.add_option("--vtk", options->vtk, "Write a ParaView time series (.pvd) to this new folder");
   app.add_option("--netcdf", options->netcdf, "Write this new CF netCDF-4 file");
   app.add_option("--time-units", options->time_units, "For netCDF and Zarr, such as 'days since 2000-01-01'");
-  app.add_flag("--compress", options->compress, "Compress Zarr's chunks with zstd, which ncdump may misread");
+  app.add_flag("--compress", options->compress,
+               "Compress Zarr's chunks with zstd, which an old ncdump cannot read");
   app.add_flag("--timeline", options->timeline, "One sequence of steps across the runs of a restarted job");
   app.add_option("--field", options->fields, "Only this field or table; may be repeated")
       ->allow_extra_args(false);

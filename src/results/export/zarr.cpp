@@ -27,6 +27,12 @@ struct ArrayLayout {
   Json fill_value;
 };
 
+Json array_json(const ArrayLayout& layout, const Json& compressor) {
+  return {{"zarr_format", 2},         {"shape", layout.shape}, {"chunks", layout.chunk},
+          {"dtype", layout.type},     {"order", "C"},          {"fill_value", layout.fill_value},
+          {"compressor", compressor}, {"filters", nullptr}};
+}
+
 // An entry for each axis of the variable's array.
 template <class T>
 std::vector<T> on_all_axes(const Variable& variable, T step, std::vector<T> own, T component) {
@@ -57,6 +63,25 @@ Json for_netcdf(Json attributes, const std::string& array_type = {}) {
   }
   if (!types.empty()) attributes["_NCZARR_ATTR"] = {{"types", types}};
   return attributes;
+}
+
+// netCDF 4.9.0 has no filters, and takes packed bytes for values. But it refuses a store with an empty array,
+// which later versions read. In a group of its own, xarray does not show it.
+void add_guard(Json& files) {
+  std::string group = "needs_zstd";
+  while (files.contains(group + "/.zarray")) group += '_';
+  files[group + "/.zgroup"] = {{"zarr_format", 2}};
+  files[group + "/empty/.zarray"] = array_json({.shape = {0}, .chunk = {1}, .type = "|u1"}, nullptr);
+  files[group + "/empty/.zattrs"]["_ARRAY_DIMENSIONS"] = {group};
+}
+
+// netCDF 4.9.0 crashes on an array with no axes, and this is its own way to write one. The chunk is the same,
+// so the consolidated metadata, which xarray reads and netCDF does not, can still give it none.
+void give_scalar_an_axis(Json& files, const std::string& folder) {
+  Json& array = files[folder + "/.zarray"];
+  if (!array["shape"].empty()) return;
+  array["shape"] = array["chunks"] = Json::array({1});
+  files[folder + "/.zattrs"]["_ARRAY_DIMENSIONS"] = {"_scalar_"};
 }
 
 class ZarrWriter {
@@ -140,10 +165,7 @@ class ZarrWriter {
     const std::string folder = file_name_for(name);
     const Json compressor =
         chunks_ == ZarrChunks::kZstd ? Json{{"id", "zstd"}, {"level", kZstdLevel}} : Json();
-    metadata_[folder + "/.zarray"] = {
-        {"zarr_format", 2},         {"shape", layout.shape}, {"chunks", layout.chunk},
-        {"dtype", layout.type},     {"order", "C"},          {"fill_value", layout.fill_value},
-        {"compressor", compressor}, {"filters", nullptr}};
+    metadata_[folder + "/.zarray"] = array_json(layout, compressor);
     for (std::string& axis : layout.axes) axis = file_name_for(axis);
     attributes["_ARRAY_DIMENSIONS"] = layout.axes;
     if (!layout.fill_value.is_null() && !layout.fill_value.is_array())
@@ -156,6 +178,9 @@ class ZarrWriter {
     metadata_[".zattrs"]["simulation"] = dataset_.name;
     metadata_[".zgroup"] = {{"zarr_format", 2}};
     Json files = metadata_;
+    if (chunks_ == ZarrChunks::kZstd) add_guard(files);
+    for (const Variable& variable : dataset_.variables)
+      give_scalar_an_axis(files, file_name_for(variable.field.name));
     files[".zmetadata"] = {{"zarr_consolidated_format", 1}, {"metadata", metadata_}};
     for (const auto& [name, contents] : files.items()) {
       // Zarr's Python reader takes its metadata for ASCII.
