@@ -17,5 +17,8 @@ A tester of this fix found the repair of one of three equal domains 7 to 20 MB s
 **Cost.** While the store is down, sends are busy sooner: from 48% of the staging limit in a pool of four, where it was 58%, and from 19% in a pool of five that bears two failures, where it was 44%.
 Helpers of one machine that have a small disk each keep more free than they need.
 
-**Left.** The rule takes all helpers to have as much room. The same tester gave two helpers four times the `--staging-limit` of the others, filled the pool with the store down, and lost one of the two: 80 MB stayed exposed, and the next loss destroyed blocks. Helpers would have to tell each other their limits.
-And the copies that are made for a helper which was only paused stay until the store is back, and so use the reserve up.
+**Unequal limits.** The same tester gave two helpers four times the `--staging-limit` of the others, filled the pool with the store down, and lost one of the two. 80 MB stayed exposed, and the next loss destroyed blocks.
+Each helper's entry now has its limit. None takes more new records than the mean limit outside the f + 1 largest domains allows, so a large limit on only a few helpers gains nothing.
+`FullStaging.HasRoomToRepairAHelperWithALargerLimit` shows it.
+
+**Left.** The copies that are made for a helper which was only paused stay until the store is back, and so use the reserve up.

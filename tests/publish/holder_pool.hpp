@@ -25,7 +25,7 @@ class HolderPool {
   size_t join(char domain, uint64_t disk_bytes = 1024 * kMiB) {
     Holder& holder = holders.emplace_back(world, holders.size(), disk_bytes, std::string(1, domain));
     holder.node.directory.apply({.reset = true, .revision = revision_, .changes = changes_});
-    enter(holder.node.self, HelperState::kActive);
+    enter(holder.node.self, HelperState::kActive, disk_bytes);
     return holders.size() - 1;
   }
 
@@ -137,8 +137,9 @@ class HolderPool {
     return true;
   }
 
-  void enter(const Identity& helper, HelperState state) {
-    const HelperEntry entry{.identity = helper, .state = state, .wire_version = kWireVersion};
+  void enter(const Identity& helper, HelperState state, uint64_t disk_bytes = 0) {
+    const HelperEntry entry{
+        .identity = helper, .state = state, .wire_version = kWireVersion, .staging_bytes = disk_bytes};
     announce({{keys::helper(helper.id), serialize(entry)}, {keys::alive(helper.incarnation), helper.id}});
   }
 

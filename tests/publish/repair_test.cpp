@@ -217,8 +217,7 @@ TEST(FullStaging, HasRoomToRepairStripes) {
   }
 }
 
-// An open bug: see journal/bugs/too-little-room-to-repair-stripes.md.
-TEST(FullStaging, ExpectedFailureHasRoomToRepairAHelperWithALargerLimit) {
+TEST(FullStaging, HasRoomToRepairAHelperWithALargerLimit) {
   HolderPool pool("");
   for (const char domain : {'a', 'b', 'c', 'd'}) pool.join(domain, (domain < 'c' ? 16 : 4) * kMiB);
   pool.break_store();
@@ -227,7 +226,7 @@ TEST(FullStaging, ExpectedFailureHasRoomToRepairAHelperWithALargerLimit) {
   }
   pool.destroy(0);
   pool.wait(3 * HolderPool::kLease);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pool.holders[1].depot.exposure().bytes, 0), "exposure");
+  EXPECT_EQ(pool.holders[1].depot.exposure().bytes, 0);
 }
 
 TEST_P(Outage, ABadSectorIsRepairedBeforeTheNextLoss) {

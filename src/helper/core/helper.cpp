@@ -50,7 +50,8 @@ class Helper::Parts {
         writers_desk_(node_, members_, elders_, looks_),
         launch_desk_(node_, elders_),
         feed_(node_, env.kv, config.feed),
-        membership_(node_, env.kv, proof_, config.failures, config.pid, std::move(config.dir)) {
+        membership_(node_, env.kv, proof_, config.failures, config.pid, std::move(config.dir),
+                    config.staging_bytes) {
     node_.on_written(std::bind_front(&Feed::note_written, &feed_));
     node_.directory.observe([this] {
       for (const RunId& id : node_.directory.changed_runs()) {

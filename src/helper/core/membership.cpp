@@ -29,8 +29,14 @@ Instant retry_after(Loop& loop, const Result<KvOutcome>& outcome) {
 }  // namespace
 
 Membership::Membership(Node& node, Kv& kv, StoreProof& proof, FailureSetting known, int64_t pid,
-                       std::string dir)
-    : node_(node), proof_(proof), known_(known), pid_(pid), dir_(std::move(dir)), changed_(node.loop) {
+                       std::string dir, uint64_t staging_bytes)
+    : node_(node),
+      proof_(proof),
+      known_(known),
+      pid_(pid),
+      dir_(std::move(dir)),
+      staging_bytes_(staging_bytes),
+      changed_(node.loop) {
   node_.directory.observe([this] {
     if (const HelperEntry* own = node_.directory.helper(node_.self.incarnation)) joined_ = own->modified;
     changed_.ring();
@@ -94,6 +100,7 @@ Task<> Membership::maintain() {
     }
     HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified(), kWireVersion};
     entry.anchor = proof_.anchor();
+    entry.staging_bytes = staging_bytes_;
     entry.store = entry.anchor != Incarnation{} ? proof_.store() : now != nullptr ? now->store : 0;
     if (now != nullptr) entry.former = incarnations_before(node_.self.incarnation, *now);
     asked_to_join_ = true;

@@ -8,7 +8,8 @@ namespace tp {
 class Membership {
  public:
   // `known` is the setting as of its start, which it gives etcd if that has an earlier one.
-  Membership(Node& node, Kv& kv, StoreProof& proof, FailureSetting known, int64_t pid, std::string dir);
+  Membership(Node& node, Kv& kv, StoreProof& proof, FailureSetting known, int64_t pid, std::string dir,
+             uint64_t staging_bytes);
 
   // True once etcd shows this incarnation in the state that node.draining() calls for.
   [[nodiscard]] bool in_effect() const;
@@ -32,6 +33,7 @@ class Membership {
   FailureSetting known_;
   int64_t pid_;
   std::string dir_;
+  uint64_t staging_bytes_;
   bool asked_to_join_ = false;
   std::optional<Revision> joined_;  // That of its latest entry.
   bool displaced_ = false;

@@ -211,22 +211,36 @@ const Holdings::PoolShape& Holdings::pool_shape() const {
   const Directory& pool = node_.directory;
   if (pool_shape_ && pool_shape_->view == pool.view_version()) return *pool_shape_;
   std::map<std::string_view, size_t> by_domain;
+  std::map<std::string_view, DomainRoom> rooms;
+  const bool has_domains = pool.domain_count() >= domains_to_bear(pool.failures());
   uint64_t on_disk = 1;
   for (const HelperEntry* helper : pool.ring()) {
     const Identity& other = helper->identity;
     ++by_domain[other.domain];
+    if (helper->staging_bytes > 0) {
+      DomainRoom& room = rooms[has_domains ? other.domain : other.id];
+      room = {room.helpers + 1, room.bytes + static_cast<double>(helper->staging_bytes)};
+    }
     if (other.id != node_.self.id && host_of(other.address) == host_of(node_.self.address)) ++on_disk;
   }
   on_disk = std::min<uint64_t>(on_disk,
                                std::max<size_t>(pool.ring().size(), pool.failures() + 1) - pool.failures());
   std::vector<size_t> domains;
   std::ranges::copy(by_domain | std::views::values, std::back_inserter(domains));
-  return pool_shape_.emplace(
-      PoolShape{pool.view_version(), share_for_repairs(std::move(domains), pool.failures()), on_disk});
+  std::vector<DomainRoom> limits;
+  std::ranges::copy(rooms | std::views::values, std::back_inserter(limits));
+  return pool_shape_.emplace(PoolShape{pool.view_version(),
+                                       share_for_repairs(std::move(domains), pool.failures()), on_disk,
+                                       limit_that_is_repairable(std::move(limits), pool.failures())});
 }
 
 uint64_t Holdings::reserve_of(uint64_t room) const {
   return static_cast<uint64_t>(static_cast<double>(room) * pool_shape().share_for_repairs);
+}
+
+uint64_t Holdings::limit_for_new() const {
+  const uint64_t limit = std::min(intake_limit(), pool_shape().repairable_limit / 8 * 7);
+  return limit - reserve_of(limit);
 }
 
 // A disk that takes no new records must count, or it would be in no hurry to write those that it has.
@@ -236,13 +250,13 @@ bool Holdings::crowded() const {
 }
 
 bool Holdings::full() const {
-  return full_for_repairs() || disk_room() < reserve_of(intake_limit()) ||
+  return full_for_repairs() || disk_bytes() > limit_for_new() ||
          room_on_disk() < reserve_of(helpers_on_disk() * disk_bytes() + room_on_disk()) ||
          count_ > kMostRecords - reserve_of(kMostRecords);
 }
 
 std::pair<uint64_t, uint64_t> Holdings::room_for_new() const {
-  const uint64_t bytes = intake_limit() - reserve_of(intake_limit());
+  const uint64_t bytes = limit_for_new();
   const uint64_t records = kMostRecords - reserve_of(kMostRecords);
   return {bytes, bytes - std::min(bytes, std::max(disk_bytes(), bytes / records * count_))};
 }

@@ -138,9 +138,11 @@ class Holdings {
     int64_t view = 0;
     double share_for_repairs = 0;
     uint64_t helpers_on_disk = 1;
+    uint64_t repairable_limit = UINT64_MAX;
   };
 
   [[nodiscard]] const PoolShape& pool_shape() const;
+  [[nodiscard]] uint64_t limit_for_new() const;
   void tell_partners(const StepName& step, std::span<const HeldRef> records, const Holders& heirs);
   // What is left of a disk must serve to write records back, which frees more than it takes.
   [[nodiscard]] uint64_t disk_limit() const { return journal_.is_short_of_space() ? 0 : disk_limit_; }

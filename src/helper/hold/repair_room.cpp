@@ -41,4 +41,14 @@ double share_for_repairs(std::vector<size_t> domains, uint32_t failures) {
   return std::max(kLeastShare, growth / (1 + growth));
 }
 
+uint64_t limit_that_is_repairable(std::vector<DomainRoom> domains, uint32_t failures) {
+  constexpr double kNoLimit = 0x1p63;
+  std::ranges::sort(domains, std::greater(), &DomainRoom::bytes);
+  DomainRoom rest;
+  for (size_t i = failures + 1; i < domains.size(); ++i)
+    rest = {rest.helpers + domains[i].helpers, rest.bytes + domains[i].bytes};
+  return static_cast<uint64_t>(
+      rest.helpers == 0 ? kNoLimit : std::min(kNoLimit, rest.bytes / static_cast<double>(rest.helpers)));
+}
+
 }  // namespace tp

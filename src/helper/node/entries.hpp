@@ -32,7 +32,9 @@ struct HelperEntry {
   std::vector<Incarnation> awaited;  // Others that ledgers had under its id when it was forgotten.
   uint64_t store =
       0;  // A hash of the ids of the store that it, or else a former one, was last proved to have.
-  MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version, anchor, former, awaited, store)
+  uint64_t staging_bytes = 0;  // Its limit, or 0 if that is unknown.
+  MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version, anchor, former, awaited, store,
+                 staging_bytes)
 
   // The entry may be from a backup, and older than a member that has its id.
   [[nodiscard]] bool gives_up(Incarnation member) const {
