@@ -47,11 +47,11 @@ And a seat never heard the answers to submitted steps, so after a conflict it we
 
 ## A connection that another has overtaken
 
-A connection counts its writer's steps from `open` on. If another one ends steps of that writer meanwhile, its next new step has a place that is taken, and fails once with a conflict. Nothing is lost or mixed.
+A connection counts its writer's steps from `open` on. If another one ends steps of that writer meanwhile, its next new step has a place that is taken. The writer then [moves the step](bugs/overtaken-connection-got-a-conflict.md) if it can. Otherwise it fails once with a conflict. Nothing is lost or mixed.
 
 | Remedy | Why it was not built |
 |---|---|
 | Ask the ledger at each `step` | Every step of every writer would wait for the pool before it takes an array, also in an outage, for the sake of two live programs on one seat |
-| Move the step after the conflict | Its place is in each part's record, and saved parts are freed at once. The writer would have to keep the whole step |
+| Move a step of several parts | Its place is in each part's record, and saved parts are freed at once. The writer would have to keep the whole step |
 
-`test_a_connection_that_another_has_overtaken_may_end_a_new_step` is expected to fail.
+`test_an_overtaken_connection_may_end_a_step_of_several_parts` is expected to fail.

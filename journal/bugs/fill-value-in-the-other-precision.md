@@ -13,3 +13,6 @@ analyses, plug-ins and every reader go on knowing one number. It costs a scan of
 **Tests.** `test_a_fill_value_in_the_other_precision_is_no_data`, and `test_values_that_are_only_near_the_fill_value_are_data`.
 
 **Cost.** A lossless field returns such a cell as the declared number. Blocks that are already stored stay as they are.
+
+**Why a lossless field does not keep the twin.** The manual promises both that such a cell has no data and that readers find those cells by one number, as `_FillValue` and `values == fill` do. One cell cannot equal that number and keep other bits.
+Keeping the bits would silently turn land into values of 1e20 for programs that follow release 0.3.0's manual.

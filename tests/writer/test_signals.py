@@ -123,6 +123,14 @@ def test_a_process_whose_main_thread_has_ended_ends_with_its_last_thread(shared_
     assert tidepool.results(shared_pool.store)["headless"].steps() == [0]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to hide /proc")
+def test_so_does_it_without_proc(shared_pool):
+    run_program("unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /proc && exec "$@"', "sh",
+                RANK, shared_pool.file, "blind", "pthread_exit", timeout=30,
+                env={**environment(), "LD_LIBRARY_PATH": str(BUILD / "lib"), "TIDEPOOL_RUN": "r"})
+    assert tidepool.results(shared_pool.store)["blind"].steps() == [0]
+
+
 def test_a_failing_exit_from_a_signal_handler_keeps_its_status_and_its_timeout(pool, tmp_path):
     program = compiled(tmp_path, """
 void fail(int number) { exit(1); }

@@ -161,7 +161,6 @@ def test_a_connection_that_opened_its_seat_earlier_may_send_steps_again(shared_p
         assert_array_equal(published(shared_pool, name, number)["u"][...], sent)
 
 
-@pytest.mark.xfail(strict=True, raises=tidepool.Conflict, reason="a step's place is counted, not asked for")
 def test_a_connection_that_another_has_overtaken_may_end_a_new_step(shared_pool, connection):
     early = connection.open("overtaken", writer=0, writers=1)
     with tidepool.connect(shared_pool.file) as other:
@@ -170,12 +169,43 @@ def test_a_connection_that_another_has_overtaken_may_end_a_new_step(shared_pool,
     assert_array_equal(published(shared_pool, "overtaken", 20)["u"][...], 2 * ONES)
 
 
+@pytest.mark.parametrize("lead", [1, 5, 20])
+def test_so_may_it_submit_a_row_of_them(shared_pool, connection, lead):
+    late = connection.open(f"row-{lead}", writer=0, writers=1)
+    with tidepool.connect(shared_pool.file) as other:
+        sim = other.open(late.name, writer=0, writers=1)
+        for number in range(lead):
+            write(sim, number, number * ONES)
+    with paused(shared_pool):
+        for number in range(lead, lead + 12):
+            with late.step(number) as step:
+                step.put("u", number * ONES)
+        last = late.step(lead + 12)
+    late.flush()
+    with last:
+        last.put("u", last.number * ONES)
+    late.finish(last.number)
+    published(shared_pool, late.name, last.number)
+    series = tidepool.results(shared_pool.store)[late.name].series("u", 0)
+    assert list(series.steps) == list(series.values) == list(range(lead + 13))
+
+
+@pytest.mark.xfail(strict=True, raises=tidepool.Conflict, reason="its saved parts have the place in them")
+def test_an_overtaken_connection_may_end_a_step_of_several_parts(shared_pool, connection):
+    early = connection.open("pinned", writer=0, writers=1)
+    with tidepool.connect(shared_pool.file) as other:
+        write(other.open("pinned", writer=0, writers=1), 10, ONES)
+    write(early, 20, noise(SEVERAL_PARTS))
+
+
 def test_steps_that_are_begun_again_after_a_conflict_are_saved(shared_pool, connection):
     late = connection.open("anew", writer=0, writers=1)
     with tidepool.connect(shared_pool.file) as other:
         write(other.open("anew", writer=0, writers=1), 0, ONES)
     with paused(shared_pool):
-        for number in range(1, 13):
+        with late.step(1) as step:
+            step.put("grid", ONES, static=True)  # So it cannot be moved.
+        for number in range(2, 13):
             late.step(number).submit()
     with pytest.raises(tidepool.Conflict):
         late.flush()

@@ -7,6 +7,8 @@
 #include <system_error>
 #include <utility>
 
+#include "common/base/own_threads.hpp"
+
 namespace tp {
 
 Crew::Crew(const char* name, size_t max_threads, Started /*at_once*/) : Crew(name, max_threads) {
@@ -52,6 +54,7 @@ bool Crew::start_thread() {
 
 void Crew::serve() {
   constexpr int kLowestPriority = 19;
+  const OwnThread counted;
   pthread_setname_np(pthread_self(), name_);
   [[maybe_unused]] const int priority = ::nice(niceness_);     // On Linux, this thread's alone.
   if (const sched_param none{}; niceness_ >= kLowestPriority)  // Even that would take a share of a busy core.

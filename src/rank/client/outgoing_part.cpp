@@ -5,18 +5,23 @@
 namespace tp {
 namespace {
 
-// A piece of a built part is a run of whole chunks, of which the table is the first.
-Buffers shrink_part(Buffers encoded, size_t piece) {
+Record built_record(const Buffers& encoded) {
   Result<Record> part = decode_record_head(encoded.front().span());
   invariant(part.has_value(), "a built part has a head");
   part->body.assign(encoded.begin() + 1, encoded.end());
-  auto stored = part->header.chunks.begin();
-  const Buffer table_bytes = part->body.front().slice(0, stored->size);
-  const Result<PartTable> table = decode_part_table(part->header, table_bytes);
+  return std::move(*part);
+}
+
+// A piece of a built part is a run of whole chunks, of which the table is the first.
+Buffers shrink_part(const Buffers& encoded, size_t piece) {
+  Record part = built_record(encoded);
+  auto stored = part.header.chunks.begin();
+  const Buffer table_bytes = part.body.front().slice(0, stored->size);
+  const Result<PartTable> table = decode_part_table(part.header, table_bytes);
   invariant(table.has_value(), "a built part has a table");
 
-  const size_t begin = total_size({part->body.begin(), part->body.begin() + piece});
-  Buffer& bytes = part->body.at(piece);
+  const size_t begin = total_size({part.body.begin(), part.body.begin() + piece});
+  Buffer& bytes = part.body.at(piece);
   Buffers shrunk(piece == 0 ? 1 : 0, table_bytes);
   size_t next = table_bytes.size();
   ChunksOfSections cut(*table);
@@ -31,7 +36,7 @@ Buffers shrink_part(Buffers encoded, size_t piece) {
     }
   }
   bytes = join(shrunk);
-  return encode_record(*part);
+  return encode_record(part);
 }
 
 }  // namespace
@@ -44,6 +49,13 @@ OutgoingBlock outgoing_part(const Record& part) {
           .digest = header.digest,
           .record = encode_record(part),
           .shrink = shrink_part};
+}
+
+void move_part(OutgoingBlock& part, StepIndex step) {
+  if (std::exchange(part.step, step) == step) return;
+  Record record = built_record(part.record);
+  record.header.step = step;
+  part.record = encode_record(record);
 }
 
 }  // namespace tp

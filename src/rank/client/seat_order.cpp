@@ -162,6 +162,9 @@ Result<> SeatOrder::check_turn(const OutgoingBlock& ending) const {
     return fail(Code::kInvalid, "step numbers must rise, and writer {} has ended step {} before step {}",
                 ending.slot, *place.last, number);
   }
+  if (ending.step == place.next && ending.is_presumed_new && ending.follows != place.last)
+    return fail(Code::kConflict, "another connection has gone on with writer {} before step {}", ending.slot,
+                number);
   if (ending.step <= place.next) return {};
   const auto refusal = place.refusals.lower_bound(place.next);
   if (refusal == place.refusals.end() || refusal->first >= ending.step)

@@ -166,7 +166,6 @@ class Session::State {
   }
 
   // Another program may have gone on with the seat. A digest does not cover the index, so no part is needed.
-  // The place is not noted, since the steps behind this one have indexes that were counted too.
   Task<Result<SendReport>> seek_elsewhere(RunState& run, const OutgoingBlock& ending, Error conflict,
                                           Instant deadline) {
     const Inbox<Result<SeatPlace>> answer(loop_);
@@ -176,6 +175,10 @@ class Session::State {
     if (!place || (!*place && !place->error().permanent()))
       co_return SendReport{Outcome::kInDoubt, "another program has the seat, and may have ended this step"};
     if (!*place) co_return fail(place->error());
+    if (request.number > (*place)->last) {
+      run.seats.note_place(ending.slot, **place);
+      co_return SendReport{.reason = std::move(conflict.message), .place = **place};
+    }
     if (!(*place)->has_digest) co_return fail(std::move(conflict));
     co_return SendReport{.outcome = Outcome::kSaved, .is_elsewhere = true};
   }

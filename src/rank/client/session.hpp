@@ -30,6 +30,8 @@ struct SendReport {
   std::string reason;  // Why it was not saved.
   // Of a saved ending: another program had ended that very step, and at a later index.
   bool is_elsewhere = false;
+  // Of a busy ending that is presumed new: it can never be saved at its index, but may follow this place.
+  std::optional<SeatPlace> place;
 };
 
 class Session {

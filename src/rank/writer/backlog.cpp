@@ -44,6 +44,13 @@ void Backlog::prepared(Ticket ticket, Result<OutgoingBlock> block) {
   held_bytes_ += SlabCache::capacity_for(entry.bytes);
 }
 
+void Backlog::move(Ticket ticket, StepIndex step, const std::function<void(OutgoingBlock&)>& change) {
+  Entry& entry = entries_.at(ticket);
+  if (ready_.erase({std::exchange(entry.placement.key.first, step), ticket}) > 0)
+    ready_.emplace(step, ticket);
+  if (!entry.block.record.empty()) change(entry.block);
+}
+
 std::vector<Backlog::Attempt> Backlog::start_attempts() {
   std::vector<Attempt> started;
   while (!ready_.empty()) {

@@ -34,6 +34,8 @@ class Backlog {
   // put that has failed.
   void withdraw(Ticket ticket, const std::optional<Error>& cause);
   void prepared(Ticket ticket, Result<OutgoingBlock> block);
+  // Gives a part another step. `change` does that to its block, if it is prepared.
+  void move(Ticket ticket, StepIndex step, const std::function<void(OutgoingBlock&)>& change);
   // The attempts to start now. The lowest step goes first, since the pool may refuse later ones until it has
   // it.
   std::vector<Attempt> start_attempts();

@@ -1,5 +1,6 @@
 #include "rank/writer/main_thread.hpp"
 
+#include <dlfcn.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -31,13 +32,23 @@ std::vector<std::filesystem::path> threads_of_library() {
   return found;
 }
 
-// Empty if /proc cannot be read. A listing can miss a thread that starts meanwhile. The kernel's count
+// By the count that glibc keeps for debuggers, which leaves out the ended main thread. Empty if it has none.
+std::optional<bool> has_only_own_threads() {
+  const auto* const all =
+      static_cast<const std::atomic<unsigned>*>(dlvsym(RTLD_DEFAULT, "__nptl_nthreads", "GLIBC_PRIVATE"));
+  if (all == nullptr) return std::nullopt;
+  const OwnThread::Tally ours = OwnThread::tally();
+  return *all == ours.living() && OwnThread::tally().load() == ours;
+}
+
+// Empty if that cannot be known. A listing can miss a thread that starts meanwhile. The kernel's count
 // cannot, and includes the ended main one.
 std::optional<bool> is_left_to_library() {
   constexpr size_t kThreads = 17;
   const std::vector<std::filesystem::path> ours = threads_of_library();
   const std::vector<std::string> fields = stat_fields("/proc/self/");
-  if (std::error_code ignored; !std::filesystem::exists("/proc/self/stat", ignored)) return std::nullopt;
+  if (std::error_code ignored; !std::filesystem::exists("/proc/self/stat", ignored))
+    return has_only_own_threads();
   return fields.size() > kThreads && fields[0] == "Z" &&
          fields[kThreads] == std::to_string(ours.size() + 1) && threads_of_library() == ours;
 }

@@ -1,9 +1,17 @@
 #include "rank/writer/seat_steps.hpp"
 
+#include "rank/client/outgoing_part.hpp"
+
 namespace tp {
 namespace {
 
 using AttemptState = StepAttempt::State;
+
+void address(const StepAttempt& attempt, OutgoingBlock& part) {
+  move_part(part, attempt.index);
+  part.is_presumed_new = !attempt.is_resend;
+  part.follows = attempt.number_before;
+}
 
 }  // namespace
 
@@ -84,6 +92,7 @@ Backlog::Ticket SeatSteps::add_to_backlog(const AttemptRef& attempt, Slot slot, 
 
 PartJob SeatSteps::cut_part(const AttemptRef& attempt, pid_t thread) {
   PartJob job{attempt, attempt->catalog, attempt->cutter.cut()};
+  attempt->is_pinned = true;
   job.ticket = add_to_backlog(attempt, part_slot(seat_, job.raw.n), job.raw.held_bytes, thread);
   return job;
 }
@@ -121,11 +130,55 @@ void SeatSteps::built(const PartJob& job, Result<OutgoingBlock> part) {
   StepAttempt& attempt = *job.attempt;
   if (attempt.is_settled()) return;
   const std::optional<Backlog::Ticket> ticket = job.ticket ? job.ticket : attempt.ending_ticket;
-  if (part) part->is_presumed_new = !attempt.is_resend;
+  if (part) address(attempt, *part);
   if (ticket) backlog_.prepared(*ticket, part);
   if (!part) return give_up(job.attempt, part.error());
   if (job.ticket) attempt.digests.push_back(part->digest);
   if (!ticket) attempt.ending = std::move(*part);
+}
+
+Result<SendReport> SeatSteps::review(Backlog::Ticket ticket, StepIndex sent_as, Result<SendReport> answer) {
+  if (!by_ticket_.contains(ticket)) return answer;
+  return review(*by_ticket_.at(ticket), sent_as, std::move(answer));
+}
+
+Result<SendReport> SeatSteps::review(const StepAttempt& attempt, StepIndex sent_as,
+                                     Result<SendReport> answer) {
+  if (sent_as == attempt.index) {
+    if (!answer || !answer->place || attempt.is_settled()) return answer;
+    const bool is_first = std::ranges::none_of(unsaved_, [&](const auto& item) {
+      return !item.second->is_settled() && !item.second->is_resend && item.first < attempt.serial;
+    });
+    if (is_first && !move_on(attempt, *answer->place)) return fail(Error{Code::kConflict, answer->reason});
+  }
+  return SendReport{attempt.doubts > 1 ? Outcome::kInDoubt : Outcome::kBusy,
+                    "another connection has taken its writer further"};
+}
+
+bool SeatSteps::move_on(const StepAttempt& first, const SeatPlace& place) {
+  std::vector<StepAttempt*> row;
+  for (auto item = unsaved_.find(first.serial); item != unsaved_.end(); ++item) {
+    StepAttempt& attempt = *item->second;
+    if (attempt.is_settled()) continue;
+    // A later step may name the index of one that has long attributes.
+    if (attempt.is_pinned || attempt.is_resend || attempt.index != first.index + row.size() ||
+        (!row.empty() && !row.back()->long_attributes.empty()))
+      return false;
+    row.push_back(&attempt);
+  }
+  if (place.next <= first.index || next_ + (in_hand_ ? 1 : 0) != first.index + row.size()) return false;
+  sent_.forget(first.index);
+  std::tie(next_, last_) = std::tie(place.next, place.last);
+  for (StepAttempt* attempt : row) {
+    attempt->index = next_;
+    attempt->number_before = last_;
+    attempt->long_attributes.clear();
+    if (attempt->ending) address(*attempt, *attempt->ending);
+    if (!attempt->ending_ticket) continue;
+    backlog_.move(*attempt->ending_ticket, attempt->index, std::bind_front(address, std::cref(*attempt)));
+    pass(*attempt);
+  }
+  return true;
 }
 
 void SeatSteps::answered(Backlog::Ticket ticket, const Result<SendReport>& answer) {

@@ -24,6 +24,7 @@ struct StepAttempt {
   StepLabel label;
   bool is_resend = false;
   std::optional<int64_t> number_before;
+  bool is_pinned = false;  // To its index, by a static field or by a part that has left.
 
   State state = State::kOpen;
   Error failure;
@@ -89,6 +90,10 @@ class SeatSteps {
   // Leaves a held attempt to the backlog.
   void queue(const AttemptRef& attempt, pid_t thread);
   void built(const PartJob& job, Result<OutgoingBlock> part);
+  // What an answer means to the backlog, or to the caller. If another connection has taken the step's index,
+  // this moves it and those behind it on, to be tried again.
+  Result<SendReport> review(Backlog::Ticket ticket, StepIndex sent_as, Result<SendReport> answer);
+  Result<SendReport> review(const StepAttempt& attempt, StepIndex sent_as, Result<SendReport> answer);
   // Follows Backlog::answered().
   void answered(Backlog::Ticket ticket, const Result<SendReport>& answer);
   // The answer to the caller's own attempt.
@@ -107,6 +112,7 @@ class SeatSteps {
   [[nodiscard]] std::optional<StepIndex> recall(int64_t number) const;
   [[nodiscard]] Error still_in_hand() const;
   Backlog::Ticket add_to_backlog(const AttemptRef& attempt, Slot slot, size_t bytes, pid_t thread);
+  bool move_on(const StepAttempt& first, const SeatPlace& place);
   void pass(const StepAttempt& attempt);
   void save(const AttemptRef& attempt, const SendReport& report);
   void give_up(const AttemptRef& attempt, const Error& why);

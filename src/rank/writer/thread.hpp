@@ -7,6 +7,8 @@
 #include <memory>
 #include <thread>
 
+#include "common/base/own_threads.hpp"
+
 namespace tp {
 
 // A thread that takes no signals, so that the application's own threads get them all.
@@ -18,6 +20,7 @@ inline std::thread start_background_thread(const char* name, std::function<void(
   const auto restore = [](const sigset_t* mask) { pthread_sigmask(SIG_SETMASK, mask, nullptr); };
   const std::unique_ptr<const sigset_t, decltype(restore)> restorer(&before, restore);
   return std::thread([name, body = std::move(body)] {
+    const OwnThread counted;
     pthread_setname_np(pthread_self(), name);
     body();
   });

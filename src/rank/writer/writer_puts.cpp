@@ -229,9 +229,13 @@ void Writer::advance(Run& run, Lock lock) {
     const auto answered = [this, &run, key = block.key(), ticket = ticket](const Result<SendReport>& report) {
       Lock answering(mutex_);
       if (closed_) return;
-      const Result<SendReport> answer = run.watch.attempted(key.first, report, now());
+      SeatSteps* const steps = run.declaration.writers > 0 ? &run.seats.at(seat_of(key.second)) : nullptr;
+      const Result<SendReport> answer = run.watch.attempted(
+          key.first, steps != nullptr ? steps->review(ticket, key.first, report) : report, now());
+      if (steps != nullptr && report && report->place && answer && !answer->place)
+        run.watch.took({steps->next() - 1, steps->seat()});
       run.backlog.answered(ticket, answer);
-      if (run.declaration.writers > 0) run.seats.at(seat_of(key.second)).answered(ticket, answer);
+      if (steps != nullptr) steps->answered(ticket, answer);
       advance(run, std::move(answering));
     };
     connection_.send(run.handle, std::move(block), now(), answered);

@@ -29,6 +29,7 @@ Result<std::vector<StepPiece>> pieces_of(StepAttempt& attempt, KnownFields& fiel
                   "field '{}' is static: put it into the run's first step alone, not into step {}",
                   array->field->name, attempt.number);
     }
+    attempt.is_pinned |= array->field->is_static;
     bytes += array->values.size_bytes();
     if (bytes > kMaxCallBytes) {
       return fail(Code::kInvalid,
@@ -221,7 +222,9 @@ Result<SendReport> Writer::end_step(Seated seat, uint64_t serial) {
   if (!attempt.ending)
     return SendReport{attempt.is_resend ? Outcome::kInDoubt : Outcome::kBusy, "it is still being compressed"};
   ++attempt.doubts;
-  const Result<SendReport> answer = send_once(*seat.run, *attempt.ending, called, lock);
+  const StepIndex sent_as = attempt.index;
+  const Result<SendReport> answer =
+      seat.steps->review(attempt, sent_as, send_once(*seat.run, *attempt.ending, called, lock));
   seat.steps->ended(*found, answer);
   advance(*seat.run, std::move(lock));
   return answer;
@@ -271,6 +274,8 @@ void Writer::build_next_part(Lock lock) {
   StepAttempt& attempt = *job.attempt;
   if (attempt.is_settled()) return;
   const bool is_last = !job.ticket;
+  const PartPlace place{seat.run->declaration.id, attempt.index, attempt.number, seat.steps->seat(),
+                        job.raw.n};
   lock.unlock();
 
   // Only this thread writes the attempt's digests, and nobody reads them before its ending is built.
@@ -278,8 +283,6 @@ void Writer::build_next_part(Lock lock) {
   try {
     PartContents contents{std::move(job.raw.arrays), {}, std::move(job.repeated)};
     if (is_last) contents.attributes = job.catalog->take_attributes();
-    const PartPlace place{seat.run->declaration.id, attempt.index, attempt.number, seat.steps->seat(),
-                          job.raw.n};
     part = build_part(place, contents).map([&](Record record) {
       if (is_last) make_ending(record, attempt.digests, attempt.label);
       return outgoing_part(record);
