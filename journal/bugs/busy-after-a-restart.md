@@ -9,3 +9,10 @@ Asking the ledger before each BUSY fails in the same outage, and adds work to a 
 **So BUSY speaks for one connection:** none of its sends has saved the block, or will. A retry is safe. It is SAVED if the values are those that were saved before, and a conflict if not. The manual and the header now say so.
 
 **Test.** `test_busy_does_not_unsay_what_another_connection_has_saved`.
+
+## A pool that answers
+
+That argument does not hold for a pool that is only full. A rank now takes the count of published steps from the answer that it gets as it joins the run, or while it is blocked. A block of such a step is compared with the published one, and needs no room.
+The test is `test_a_restart_at_the_quota_is_not_told_that_a_published_block_is_busy`.
+
+A saved block of an unpublished step can still get BUSY. Its vote alone must not give SAVED, since its copies may be lost, and sending it again is what repairs that. IN_DOUBT would be true, but would take a read of the ledger for each refusal.

@@ -12,6 +12,8 @@ class History {
   // At least this many steps are published. Their blocks are forgotten.
   [[nodiscard]] StepIndex published() const { return published_; }
   void note_published(StepIndex steps);
+  // True if it has no block to forget.
+  [[nodiscard]] bool is_blank() const { return committed_.empty(); }
 
   // Call it before a COMMIT leaves. The commit is in progress for as long as the result is kept.
   [[nodiscard]] std::shared_ptr<void> begin_commit(const OutgoingBlock& block);

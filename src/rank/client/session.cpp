@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/protocol/check.hpp"
 #include "common/protocol/keep_open.hpp"
 #include "rank/client/effort.hpp"
 #include "rank/client/history.hpp"
@@ -83,7 +84,9 @@ class Session::State {
 
   Task<Result<std::string>> ask(Declaration run, uint16_t type, std::string request, Duration timeout) {
     const Forward forward{run.id, run.slot_count(), type, std::move(request)};
-    co_return co_await until_answered(forward, timeout);
+    const Result<std::string> reply = co_await until_answered(forward, timeout);
+    if (reply && type == CheckRun::kType) note_progress(run.id, *reply);
+    co_return reply;
   }
 
   Task<Result<SeatPlace>> find_step(RunHandle handle, uint32_t seat, std::optional<int64_t> number,
@@ -105,6 +108,15 @@ class Session::State {
   }
 
  private:
+  // A published block that is sent again needs no room, so it is never refused.
+  void note_progress(const RunId& id, const std::string& reply) {
+    for (RunState& run : runs_) {
+      if (run.declaration.id == id && run.history.is_blank())
+        run.history.note_published(
+            deserialize<RunProgress>(bytes_of(reply)).value_or(RunProgress()).published);
+    }
+  }
+
   template <class Request>
   Task<Result<typename Request::Reply>> ask_about(const RunState& run, Request request, Duration timeout) {
     const Result<std::string> reply =
