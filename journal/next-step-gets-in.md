@@ -18,7 +18,7 @@ The ledger says which step is next. A helper used to know that only of runs whos
 ## Quotas
 
 Letting in every step that is begun would make a quota mean nothing for a run of one huge step. So a step passes if a later one has bytes. Where the unfinished steps of several runs fill the quota
-between them, the run that has got furthest goes on, for as long as it would fit alone.
+between them, the run that has got furthest goes on, up to twice the quota, which also allows for [a dead attempt](bugs/dead-attempt-fills-the-quota.md).
 
 ## The simulation
 

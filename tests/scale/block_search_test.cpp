@@ -48,7 +48,9 @@ class SearchBehindAGap : public ::testing::Test {
       });
     }
     pool.scheduler.run_for(2s);
-    status.store_calls = pool.take_costs().of_store();
+    Costs costs = pool.take_costs();
+    // An accountant reads the quota of a user with an open run, whether or not anybody searches.
+    status.store_calls = costs.of_store() - costs.store_calls["read quota"];
     EXPECT_LE(status.store_calls, kMembers * kCallsOfAMember);
     return status;
   }

@@ -10,11 +10,12 @@ import pytest
 import tidepool
 from faults.conftest import make_drill, make_site  # noqa: F401
 from faults.rig.shim import Call
+from support.bucket import serve_bucket
 from support.build import TIDEPOOL
 from support.processes import wait_until
 from support.sized_runs import KIB, MIB, Noise, random_words, steps_of, write_step
 from support.writing import published
-from usage.users import bytes_in
+from usage.users import bytes_in, usage_of
 
 
 def fill_quota(run, first=0, most=400):
@@ -168,3 +169,42 @@ def test_a_second_accountant_has_the_count_before_the_first_fails(make_pool, con
     pool.run("quota", "ann", "--store", "2MB")
     fill_quota(Noise(connect(pool.token("ann")), 1, 256 * KIB))
     assert sum("keeping the account of 'ann'" in log.read_text() for log in pool.dir.glob("logs/h*.log")) >= 2
+
+
+def test_a_step_that_was_begun_anew_gets_past_the_parts_of_its_first_attempt(make_pool, connect):
+    pool = make_pool()
+    pool.run("quota", "ann", "--store", 72 * MIB)
+    for attempt in range(2):
+        step = connect(pool.token("ann")).open("jet", "r", writer=0, writers=1).step(0)
+        for name in "abcdefgh":
+            step.put(name, random_words(8 * MIB) + attempt)
+            time.sleep(0.3)
+    wait_until(step.end, 20, "the step to be saved")
+
+
+def test_a_quota_applies_while_the_user_s_runs_are_still_being_measured(make_pool, connect, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", bucket.location)
+        run = Noise(connect(pool.token("ann")), 2, 256 * KIB)
+        pool.run("quota", "ann", "--store", "1GB")
+        run.save(0)
+        bucket.before_answer = lambda method, key: time.sleep(0 if key.endswith("quota") else 2)
+        time.sleep(2)
+        pool.run("quota", "ann", "--store", "1MB")
+        fill_quota(run, 1, most=150)
+        pool.kill()
+
+
+def test_what_expiry_leaves_is_measured_and_counts_towards_no_quota(make_pool, connect):
+    pool = make_pool()
+    pool.run("quota", "ann", "--store", "1GB")
+    sim = connect(pool.token("ann")).open("jet", writer=0, writers=1, keep_last=1)
+    for number in range(6):
+        with sim.step(number) as step:
+            step.put("u", np.ones(4), attributes={"deck": str(number) * 50 * KIB}, mean_over=2)
+    sim.finish(5, 60)
+    wait_until(lambda: steps_of(pool) == [5], 60, "the other steps to expire")
+    pool.down()
+    usage = usage_of(pool.store)["ann"]
+    assert usage["stored_bytes"] == sum(bytes_in(run) for run in pool.store.glob("jet*/[!.]*"))
+    assert usage["uncounted_bytes"] > 5 * 50 * KIB

@@ -92,8 +92,9 @@ Allowance Account::answer(uint64_t helper, const UserReport& report, Instant now
   return allowance;
 }
 
-// The steps that later ones wait behind. And if the unfinished steps of several runs fill the quota between
-// them, no deletion helps, so the run that has got furthest goes on for as long as it would fit alone.
+// The steps that later ones wait behind. And if unfinished steps fill the quota, no deletion helps, so the
+// run that has got furthest goes on. It may have as much again, since its writers may have had to start the
+// step anew.
 std::map<RunUid, StepIndex> Account::lets_in_before() const {
   std::map<RunUid, StepIndex> steps;
   std::pair<uint64_t, RunUid> furthest;
@@ -103,8 +104,7 @@ std::map<RunUid, StepIndex> Account::lets_in_before() const {
   }
   const uint64_t all = bytes_waiting(sums_.waiting);
   const uint64_t deletable = used_bytes() - std::min(used_bytes(), all);
-  if (furthest.first < std::min(all, *quota_bytes) && deletable <= last_part_of(*quota_bytes))
-    ++steps[furthest.second];
+  if (furthest.first / 2 < *quota_bytes && deletable <= last_part_of(*quota_bytes)) ++steps[furthest.second];
   return steps;
 }
 

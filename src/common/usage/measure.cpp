@@ -91,10 +91,35 @@ Result<> list_steps_of(Store& store, RunUsage& run, std::vector<StepIndex> steps
   return listed;
 }
 
+using Listings = std::map<std::string, std::vector<StoreEntry>>;  // Of a run's subfolders, by key.
+
+Result<uint64_t> bytes_of_receipts(Store& store, const RunId& run, Listings& folders) {
+  const std::string windows = layout::run_folder(run) + "/windows";
+  uint64_t bytes = 0;
+  for (const StoreEntry& length : folders[windows]) {
+    if (!length.is_folder) continue;
+    Result<uint64_t> inside = store.list(windows + '/' + length.name).map(bytes_listed);
+    if (!inside) return inside;
+    bytes += *inside;
+  }
+  return bytes;
+}
+
+uint64_t left_by_deleted_steps(const RunId& run, Listings& folders) {
+  uint64_t bytes = bytes_listed(folders[layout::digest_folder(run)]);
+  const std::vector<StoreEntry>& manifests = folders[layout::manifest_folder(run)];
+  for (const StoreEntry& changes : folders[layout::attribute_folder(run)]) {
+    const auto manifest = std::ranges::lower_bound(manifests, changes.name, {}, &StoreEntry::name);
+    if (manifest != manifests.end() && manifest->name == changes.name && manifest->size == 0)
+      bytes += changes.size;
+  }
+  return bytes;
+}
+
 // Folders come in order of name, so a step's is listed after its manifest was seen.
 Result<> measure_run(Store& store, RunUsage& run, const std::vector<StoreEntry>& entries,
                      const std::map<StepIndex, StepUsage>& known, Measuring& how) {
-  std::map<std::string, std::vector<StoreEntry>> folders;
+  Listings folders;
   run.bytes = bytes_listed(entries);
   for (const StoreEntry& entry : entries) {
     if (!entry.is_folder) continue;
@@ -103,7 +128,10 @@ Result<> measure_run(Store& store, RunUsage& run, const std::vector<StoreEntry>&
     if (!inside) return fail(inside.error());
     run.bytes += bytes_listed(folders[key] = std::move(*inside));
   }
-  run.remains_bytes = run.is_deleted ? run.bytes : bytes_listed(folders[layout::digest_folder(run.id)]);
+  const Result<uint64_t> receipts = bytes_of_receipts(store, run.id, folders);
+  if (!receipts) return fail(receipts.error());
+  run.bytes += *receipts;
+  run.remains_bytes = run.is_deleted ? run.bytes : *receipts + left_by_deleted_steps(run.id, folders);
   run.is_empty =
       folders[layout::steps_folder(run.id)].empty() && folders[layout::manifest_folder(run.id)].empty();
   const std::vector<StepIndex> doubtful = carry_over(run, known, folders[layout::steps_folder(run.id)],

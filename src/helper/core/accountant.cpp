@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/wording.hpp"
-#include "common/usage/user_settings.hpp"
 
 namespace tp {
 namespace {
@@ -85,11 +84,31 @@ Task<> Accountant::follow(std::string user) {
   for (Followed& followed = users_.at(user);
        node_.loop.now() - followed.asked < kFollowedFor || follows_unasked(user);) {
     const Instant began = node_.loop.now();
+    Scope meanwhile;
+    meanwhile.spawn(watch_quota(user, followed));
     co_await look_at(user, followed);
     co_await sleep(node_.loop, std::clamp(kRestAfterALook * (node_.loop.now() - began), kReportPeriod,
                                           kLongestRestOfALook));
   }
   users_.erase(user);
+}
+
+// For as long as a slow look and the rest after it last.
+Task<> Accountant::watch_quota(std::string user, Followed& followed) {
+  for (;;) {
+    co_await sleep(node_.loop, kReportPeriod * 3 / 2);
+    const auto quota = co_await node_.in_store(Lane::kPublish, read_user_setting<Quota>, user);
+    if (quota) note_quota(user, followed.account, *quota);
+  }
+}
+
+// Measuring may outlast a burst, so until then a new quota goes by what was last measured.
+void Accountant::note_quota(const std::string& user, Account& account, const std::optional<Quota>& quota) {
+  const bool is_new = quota && !account.quota_bytes;
+  account.quota_bytes = quota ? std::optional(quota->store_bytes) : std::nullopt;
+  if (!is_new) return;
+  account.note_stored(stored_by(user), node_.loop.now());
+  account.looked = node_.loop.now() - 2 * kFreshFor;
 }
 
 // Nothing depends on the exact figure for a user with no quota in a store with room.
@@ -98,7 +117,7 @@ Task<> Accountant::look_at(std::string user, Followed& followed) {
   if (!limits.quota && limits.quota.error().code != Code::kCorrupt) co_return;
   Account& account = followed.account;
   if (limits.quota) {
-    account.quota_bytes = *limits.quota ? std::optional((*limits.quota)->store_bytes) : std::nullopt;
+    note_quota(user, account, *limits.quota);
   } else if (!followed.has_looked) {
     spdlog::error("{}", limits.quota.error().message);
   }

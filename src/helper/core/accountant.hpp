@@ -4,6 +4,7 @@
 
 #include "common/usage/account.hpp"
 #include "common/usage/measure.hpp"
+#include "common/usage/user_settings.hpp"
 #include "helper/node/node.hpp"
 
 namespace tp {
@@ -35,6 +36,8 @@ class Accountant {
   void on_report(const ReportUsers& report, const Caller& caller);
   Task<> answer(ReportUsers report, Caller caller);
   Task<> follow(std::string user);
+  Task<> watch_quota(std::string user, Followed& followed);
+  void note_quota(const std::string& user, Account& account, const std::optional<Quota>& quota);
   Task<> look_at(std::string user, Followed& followed);
   Task<> keep_surveying();
   Task<bool> survey();

@@ -82,7 +82,8 @@ Task<Result<>> StoreRoom::make_for(StepName step, uint64_t bytes, bool has_lacke
     const Result<> may = co_await node_.in_store(Lane::kBulk, check_next_or_free, step, kept + bytes);
     if (!may) co_return may;
   }
-  const bool is_scarce = co_await room_is_scarce();
+  bool is_scarce = false;
+  if (moves || ballast_.size() > ballast_.count(step.run)) is_scarce = co_await room_is_scarce();
   if (moves) ballast_.erase(step.run);
   if (moves && !is_scarce && node_.loop.now() >= wary_until_) co_return Result<>();
   RoomWanted wanted{bytes, node_.loop.random(), 0, has_lacked_room};
