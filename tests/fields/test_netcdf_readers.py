@@ -228,3 +228,12 @@ def test_ncdump_reads_a_static_scalar_in_zarr(simulation):
 def test_ncdump_reads_compressed_zarr_rightly_or_fails(simulation):
     done = ncdump_of_zarr(simulation, "--compress", "--field", "u")
     assert "0, 1, 2 ;" in done.stdout if done.returncode == 0 else done.returncode == 1
+
+
+def test_a_file_system_without_hard_links_takes_the_file(simulation, tmp_path):
+    simulation.write([0], put_ones)
+    shim, file = Shim(tmp_path / "rule"), tmp_path / "out.nc"
+    shim.set(Call.NAME, file, error=errno.EPERM)
+    run_program(TIDEPOOL, "export", simulation.pool.store, simulation.name, "--netcdf", file,
+                env=shim.variables)
+    assert shim.has_struck() and xarray.load_dataset(file)["u"].sum() == 4

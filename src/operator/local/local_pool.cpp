@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
@@ -18,6 +19,7 @@
 #include "operator/local/local_helpers.hpp"
 #include "operator/local/migration.hpp"
 #include "operator/local/orphans.hpp"
+#include "operator/local/own_pool.hpp"
 #include "operator/local/process.hpp"
 #include "operator/local/resize_plan.hpp"
 
@@ -33,6 +35,7 @@ Result<> exclusively(const PoolFolder& folder, const Waiting& waiting,
   const std::unique_ptr<FILE, int (*)(FILE*)> lock(std::fopen(file.c_str(), "ae"), std::fclose);
   if (!lock)
     return fail(Code::kInvalid, "cannot open {}: {}", file.string(), std::generic_category().message(errno));
+  ::fchmod(fileno(lock.get()), S_IRUSR | S_IWUSR);  // Whoever can read it can lock it.
   const Progress now_and_then = throttled(waiting.progress);
   int refusal = 0;
   const bool is_free = poll_until(5 * waiting.patience, [&] {
@@ -213,6 +216,11 @@ Result<> drain_all(PoolFolder& folder, const Waiting& waiting) {
   const ResizePlan plan = plan_for(folder, 0);
   if (plan.drain.empty()) return {};
   for (const fs::path& home : folder.process_folders()) signal_holder(home, SIGCONT);
+  // The dead could not join helpers of another release. All that those have saved is in their folders.
+  if (!dead_among(folder, plan.drain).empty() && !check_not_refused(folder.root())) {
+    waiting.progress("the running helpers refuse this program, so all are started again before they drain");
+    kill_holders(folder.helper_folders());
+  }
   if (Result<> started = start_etcd(folder, waiting.progress); !started) return started;
   if (Result<> migrated = migrate_if_needed(folder, waiting.progress); !migrated) return migrated;
   // One that does not start must not keep the others from draining, and is reported with those that cannot.

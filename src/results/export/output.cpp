@@ -31,6 +31,13 @@ bool is_named(std::FILE* file, const fs::path& path) {
          opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
 }
 
+// NFS cannot rename so, and FAT has no links.
+bool name_without_replacing(const fs::path& from, const fs::path& to) {
+  return ::linkat(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), 0) == 0 ||
+         (errno != EEXIST &&
+          ::renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0);
+}
+
 tl::unexpected<Error> taken(const fs::path& folder) {
   return fail(Code::kInvalid, "{} already holds files: remove it, or name another folder", folder.string());
 }
@@ -102,8 +109,7 @@ Result<> fill_new_file(const fs::path& file, const std::function<Result<>(const 
   if (!is_named(claim.get(), path))
     return fail(Code::kUnavailable, "{} was removed while it was being written", path.string());
   claim.reset();
-  // Unlike a rename, a link replaces nothing.
-  if (done && ::link(path.c_str(), file.c_str()) != 0) done = cannot_write(file);
+  if (done && !name_without_replacing(path, file)) done = cannot_write(file);
   fs::remove(path, error);
   return done.and_then([&] {
     const auto synced = sync_folder(*folder);

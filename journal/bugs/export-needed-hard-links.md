@@ -1,0 +1,11 @@
+# The netCDF export needed hard links
+
+**Found by** a tester, in the code.
+
+**How it shows.** Where `link` fails, as on FAT, the export failed at its very end and deleted its file.
+
+**Cause.** It named the file by a link, so as to replace nothing.
+
+**Fix.** It then renames with `RENAME_NOREPLACE`, which NFS in turn lacks.
+
+**Test.** `test_a_file_system_without_hard_links_takes_the_file`.
