@@ -48,6 +48,17 @@ def test_a_holder_whose_disk_breaks_under_a_backlog_holds_nothing_up(make_site, 
         assert (published(site, "jet", step)["f"][:].reshape(blocks, -1) == random_words(MIB)).all()
 
 
+def test_a_helper_whose_whole_folder_hangs_drains(make_site, connect):
+    site = make_site(4)
+    run = Noise(connect(site.file), 2, 64)
+    run.save(0)
+    victim = site.ledger_members("jet")[0]
+    victim.shim.set(Call.ANY_FILE, f"{victim.dir}/", **HANGS)
+    site.drain([victim])
+    run.save(0, [1])
+    published(site, "jet", 0)
+
+
 def test_resends_do_not_keep_an_assembler_that_fails_in_office(make_site, connect):
     site = make_site(5)
     sim = connect(site.file).open("jet", writer=0, writers=1)

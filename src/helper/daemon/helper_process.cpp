@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <future>
 
 #include "common/async/task.hpp"
 #include "common/base/machine.hpp"
@@ -144,10 +145,11 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   Scope retrial;
   retrial.spawn(retry_refused_steps(helper.node()));
   bool leaving = false;
+  std::future<void> announced;  // Off the loop, since a hung disk may be why it is drained.
   Scope scope;
   const auto drain = [&] {
     if (std::exchange(leaving, true)) return;
-    announce_phase(config.dir, HelperPhase::kDraining);
+    announced = std::async(announce_phase, config.dir, HelperPhase::kDraining);
     helper.drain([&] { loop.stop(); });
     scope.spawn(show_headway(env, helper, config.dir));
   };
@@ -158,10 +160,12 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   scope.spawn(stop_when_refused(loop, helper));
   loop.run();
   if (const std::optional<Error> refusal = helper.refusal()) return fail(*refusal);
-  announce_phase(config.dir, HelperPhase::kDrained);
-  spdlog::info("drained; {} may be deleted", config.dir);
   // Nothing here is needed any more, so a thread that hangs on the disk or in the store is not waited for.
   std::signal(SIGALRM, [](int /*signal*/) { std::_Exit(0); });
+  alarm(10);
+  if (announced.valid()) announced.wait();
+  announce_phase(config.dir, HelperPhase::kDrained);
+  spdlog::info("drained; {} may be deleted", config.dir);
   alarm(2);
   if (const std::optional<Error> refusal = store.refusal()) return fail(*refusal);
   return {};
