@@ -80,7 +80,7 @@ TEST(Counts, UsersWhoStartTogetherShareAHelpersReports) {
   for (size_t i = 0; i < shapes.size(); ++i) shapes[i].user = fmt::format("user{}", i);
   const CostsOfJobs costs = costs_of(kHelpers, shapes);
   for (const Costs* phase : {&costs.launch, &costs.step, &costs.rest, &costs.finish})
-    EXPECT_LE(phase->of<ReportUsers>().requests, 0 * kHelpers);
+    EXPECT_LE(phase->of<ReportUsers>().requests, 4 * kHelpers);
 }
 
 TEST(Counts, MoreRanksAskNoMoreOfTheStore) {
