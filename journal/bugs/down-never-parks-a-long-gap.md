@@ -8,8 +8,8 @@ its time limit and kills the helpers. The next `down` begins again.
 **Cause.** By reading: `flush_steps` (`helper/publish/settle.cpp`) reads the packs of one step after another, and keeps nothing between
 attempts. That does not count as headway.
 
-**Fix.** Each step counts as headway, unless an earlier attempt had got as far. So attempts that fail again and again still meet the time limit.
+**Fix.** Each step counts as headway, unless an earlier attempt had got as far. So attempts that fail again and again still meet the time limit. Eight steps are read at once.
 
 **Test.** `test_down_outlasts_many_unpublished_steps_in_a_slow_bucket` in `tests/faults/test_recovery.py`.
 
-**Cost.** None. Parking takes as long as before.
+**Cost.** None.

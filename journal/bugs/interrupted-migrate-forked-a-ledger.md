@@ -8,4 +8,4 @@
 
 **Test.** `test_a_repeat_with_more_folders_leaves_one_ledger` in `tests/cli/test_migration_faults.py`.
 
-**What is left.** A folder that the interrupted attempt had, and the repeat lacks, keeps its copy. This follows from the code, and has not been run.
+**What is left.** A folder that the interrupted attempt had, and the repeat lacks, keeps its copy. That has another id than the link, so it should now [count as abandoned](abandoned-epoch-ended-a-restored-run.md). This follows from the code, and has not been run.

@@ -11,6 +11,6 @@ The spin-up's own chain has reached the number at which the first copy was opene
 
 **Fix.** Each epoch carries the id of the link that took its ledger out of the store, and the folder must have that very link. A copy is also refused while files of another copy's steps are aside under its name.
 
-**Test.** `test_a_longer_copy_does_not_join_a_removed_one` in `tests/cli/test_swapped_runs.py`, and `Chain.ALongerCopyTakesNothingThatAnotherHasLeftAside`. The tester's script now meets the refusal.
+**Test.** `test_a_longer_copy_does_not_join_a_removed_one` in `tests/cli/test_swapped_runs.py`, and `Chain.ALongerCopyTakesNothingThatAnotherHasLeftAside`.
 
 **Cost.** Epochs have one more field, at the end. A ledger that an earlier release has moved is compared by number alone until it is next resumed.

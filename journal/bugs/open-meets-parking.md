@@ -7,6 +7,8 @@
 **Cause.** By reading: the ledger that is being parked answers OPEN. Every helper then refuses the CHECK that follows, taking itself to be
 behind (`helper/core/writers_desk.cpp`), and none wakes the run.
 
-**Not fixed.** No fix has been tried.
+**Fix.** That CHECK wakes the run, as an offer does.
 
-**Test.** `test_open_is_quick_if_its_run_is_parked_meanwhile` in `tests/open_bugs/test_recovery.py` is expected to fail.
+**Test.** `test_open_is_quick_if_its_run_is_parked_meanwhile` in `tests/faults/test_recovery.py`.
+
+**Cost.** A helper that merely lags passes one more open on.

@@ -262,3 +262,13 @@ def test_the_anchor_of_an_earlier_release_is_left_alone(cluster):
     cluster.etcd.call("kv/put", {"key": key, "value": "kA=="})
     cluster.start("new")
     assert cluster.etcd.call("kv/range", {"key": key})["kvs"][0]["value"] == "kA=="
+
+
+def test_a_reader_s_policy_need_not_have_the_id_of_a_bucket_with_an_empty_marker(make_pool, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", bucket.location)
+        pool.run("quota", "alice", "--store", "5GB")
+        pool.down()
+        bucket.objects.update({key: b"" for key in bucket.objects if key.endswith(".tidepool-store")})
+        bucket.refusal_of_read = lambda key: key.endswith(".tidepool-id") and (403, "AccessDenied")
+        assert "may store" in pool.run("quota", "alice").stdout

@@ -119,7 +119,6 @@ def test_runs_that_finished_and_were_archived_while_etcd_was_down_do_not_return(
                "the pool to let the runs go")
 
 
-@pytest.mark.xfail(strict=True, reason="the check that follows wakes no run")
 def test_open_is_quick_if_its_run_is_parked_meanwhile(make_pool, tmp_path):
     pool, shim = make_pool(3, "--idle-time", 1), Shim(tmp_path / "rule")
     shim.set(Call.REQUEST, "<82>", delay_s=60)  # The CHECK that follows OPEN.
@@ -215,4 +214,23 @@ def test_a_run_with_a_lost_block_can_be_closed_after_down_and_up(make_pool, conn
     pool.down()
     pool.up().run("close", "jet")
     assert "lost: no copy" in pool.run("status").stdout
+    pool.down()
+
+
+def test_forget_frees_a_run_that_is_restored_as_it_was_while_open(make_pool, tmp_path):
+    pool = make_pool(3, "--idle-time", 2)
+    run = open_run(pool.file, run="r")
+    save(run, 0)
+    assert_published(pool.store, [0])
+    shutil.copytree(pool.store / "jet/r", tmp_path / "backup", ignore=shutil.ignore_patterns(".*"))
+    run.finish(0)
+    wait_until(lambda: not pool.status()["simulations"], 60, "the run to leave the pool")
+    (pool.store / "jet/r").rename(tmp_path / "finished")
+    (tmp_path / "backup").rename(pool.store / "jet/r")
+    run = open_run(pool.file, run="r")
+    for helper in pool.ledger("jet"):
+        pool.run("forget", helper, check=False)  # The third is one too many.
+    save(run, 1)
+    assert_published(pool.store, [0, 1])
+    assert "alive" in pool.refusal("forget", pool.ledger("jet")[0])
     pool.down()

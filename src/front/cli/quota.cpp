@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "common/base/wording.hpp"
+#include "common/store/marker.hpp"
 #include "common/usage/size.hpp"
 #include "common/usage/user_settings.hpp"
 #include "front/cli/command.hpp"
@@ -23,11 +24,20 @@ Result<> set_quota(Store& store, const std::string& user, const std::string& siz
       [&](uint64_t bytes) { return write_user_setting(store, user, Quota{bytes}); });
 }
 
+// A user's rights need not cover the store's id.
+Result<std::unique_ptr<Store>> open_as_reader(const std::string& location) {
+  return open_store(location).and_then([&](std::unique_ptr<Store> store) {
+    return check_holds_store(*store, location).map([&] { return std::move(store); });
+  });
+}
+
 Result<> apply(const Options& options) {
   const bool sets = !options.size.empty();
   const Result<std::unique_ptr<Store>> store =
       (sets ? read_operator_file(options.pool) : read_pool_file(options.pool))
-          .and_then([](const PoolFile& pool) { return open_store(pool.store, StoreAge::kMustExist); });
+          .and_then([&](const PoolFile& pool) {
+            return sets ? open_store(pool.store, StoreAge::kMustExist) : open_as_reader(pool.store);
+          });
   if (!store) return fail(store.error());
   const Result<> set =
       sets ? set_quota(**store, options.user, fmt::to_string(fmt::join(options.size, " "))) : Result<>();

@@ -47,7 +47,7 @@ class Helper::Parts {
         front_desk_(node_, opener_),
         operator_desk_(node_, members_, keeper_),
         service_check_(node_, env.kv),
-        writers_desk_(node_, members_, elders_, looks_),
+        writers_desk_(node_, members_, elders_, looks_, opener_),
         launch_desk_(node_, elders_),
         feed_(node_, env.kv, config.feed),
         membership_(node_, env.kv, proof_, config.failures, config.pid, std::move(config.dir),

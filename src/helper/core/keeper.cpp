@@ -67,6 +67,9 @@ Keeper::Keeper(Node& node, Members& members, PublisherParts publishing, LedgerOp
   node_.rpc.serve<HasOtherEtcd>(Access::kPoolKey, [this](HasOtherEtcd request, const Caller& caller) {
     scope_.spawn(answer_other_etcd(node_, request, caller));
   });
+  node_.rpc.serve<WhichNameMe>(Access::kPoolKey, [this](const WhichNameMe& request, const Caller& caller) {
+    caller.reply(runs_naming(node_, members_, request.asker));
+  });
   scope_.spawn(review_runs());
   scope_.spawn(review_doubts());
 }
@@ -82,6 +85,17 @@ void Keeper::close(const RunId& run) {
   wishes_[run].closes_again = known && known->ledger.is_half_closed;
   wishes_[run].close_until = node_.loop.now() + kWishTime;
   review_soon(run);
+}
+
+void Keeper::drain() {
+  review_all_soon();
+  scope_.spawn(learn_own_ledgers());
+}
+
+Task<> Keeper::learn_own_ledgers() {
+  while (node_.directory.helper(node_.self.incarnation) == nullptr) co_await sleep(node_.loop, kReviewPause);
+  co_await ask_for_own_ledgers(node_);
+  knows_own_ledgers_ = true;
 }
 
 // A member that has nothing of its ledger cannot free it by staying, if that takes `forget` anyway.
@@ -105,7 +119,7 @@ const char* Keeper::drain_obstacle() const {
       return false;
     return item.second->ledger.position_of(node_.self.id) || duty(item.first, Chore::kPost);
   });
-  return has_a_part || !needed.empty() ? "it has ledgers to hand over" : nullptr;
+  return has_a_part || !needed.empty() || !knows_own_ledgers_ ? "it has ledgers to hand over" : nullptr;
 }
 
 void Keeper::review_soon(const RunId& run) {

@@ -20,7 +20,7 @@ class Keeper {
   // Puts off the parking of a ledger that has members.
   void keep(const RunId& run) { idle_.keep(run); }
   // Call it when the node is draining.
-  void drain() { review_all_soon(); }
+  void drain();
   // How ledgers still depend on this helper, or null.
   [[nodiscard]] const char* drain_obstacle() const;
 
@@ -44,6 +44,7 @@ class Keeper {
   void review_all_soon();
   Task<> review_runs();
   Task<> review_doubts();
+  Task<> learn_own_ledgers();
   void review(const RunId& id);
   void update_publisher(const RunId& id);
   [[nodiscard]] std::optional<Duty> duty(const RunId& id, Chore chore) const;
@@ -68,6 +69,7 @@ class Keeper {
   std::map<std::pair<RunId, Chore>, Tending> tending_;
   std::map<RunId, std::unique_ptr<Publisher>> publishers_;
   std::set<RunId> to_review_;
+  bool knows_own_ledgers_ = false;
   bool review_all_ = false;
   Bell review_;
   Bell copies_changed_{node_.loop};

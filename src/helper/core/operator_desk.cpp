@@ -224,16 +224,18 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Caller caller) {
                  "the store; see `tidepool status`");
 }
 
-// A living helper may have the id of a member, and not its disk.
+// A living helper may have the id of a member, and not its disk. Or a restored folder may name it for an
+// epoch that it has dropped.
 Task<Result<NoReply>> OperatorDesk::forget_former(Identity heir) {
   const Inbox<Answer<LedgerState>> answers(node_.loop);
   std::vector<Incarnation> asked;
   for (const auto& [id, run] : node_.directory.runs()) {
     const std::optional<int64_t> position = run->ledger.position_of(heir.id);
-    if (!position || run->ledger.members[*position].incarnation == heir.incarnation) continue;
+    if (!position) continue;
     const ReadLedger request{.to = member_ref(node_, id, run->ledger, *position), .most_steps = 0};
     node_.ask(heir.address, request, kPatience, answers, asked.size());
-    asked.push_back(run->ledger.members[*position].incarnation);
+    const Incarnation member = run->ledger.members[*position].incarnation;
+    asked.push_back(member == heir.incarnation ? as_member_of(run->ledger, member) : member);
   }
   std::map<Incarnation, bool> has_votes;
   for (size_t awaited = asked.size(); awaited > 0; --awaited) {

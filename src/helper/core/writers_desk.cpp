@@ -39,11 +39,12 @@ void answer(const CheckRun& request, const Caller& caller, const Result<RunProgr
 
 }  // namespace
 
-WritersDesk::WritersDesk(Node& node, Members& members, Elders& elders, RunLooks& looks)
+WritersDesk::WritersDesk(Node& node, Members& members, Elders& elders, RunLooks& looks, RunWaker& runs)
     : node_(node),
       members_(members),
       elders_(elders),
       looks_(looks),
+      runs_(runs),
       roll_call_(node, members),
       end_desk_(node, members, std::bind_front(&WritersDesk::follow, this)) {
   node_.serve(this, &WritersDesk::take, Access::kAnyKey);
@@ -64,6 +65,8 @@ void WritersDesk::take(const CheckRun& request, const Caller& caller) {
   if (request.visit.last >= kMaxSteps) return caller.refuse({Code::kInvalid, "no run has such a step"});
   const Result<RunRef> run = node_.directory.run_for(request.run, caller.principal());
   if (!run && run.error().permanent()) return caller.refuse(run.error());
+  if (request.is_just_opened && (!run || ((*run)->ledger.parked() && !(*run)->closed())))
+    runs_.wake(request.run);  // It may have been parked since.
   if (!run && (request.look_in_store || request.visit.last))
     return scope_.spawn(answer_from_store(request, caller));
   if (!run) return answer(request, caller, RunProgress{.state = State::kAsleep});

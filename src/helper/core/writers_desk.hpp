@@ -6,6 +6,7 @@
 #include "helper/core/roll_call.hpp"
 #include "helper/core/run_looks.hpp"
 #include "helper/ledger/ending.hpp"
+#include "helper/node/run_waker.hpp"
 
 namespace tp {
 
@@ -28,7 +29,7 @@ struct AskFinished {
 
 class WritersDesk {
  public:
-  WritersDesk(Node& node, Members& members, Elders& elders, RunLooks& looks);
+  WritersDesk(Node& node, Members& members, Elders& elders, RunLooks& looks, RunWaker& runs);
 
  private:
   using Calls = std::vector<std::pair<CheckRun, Caller>>;
@@ -53,6 +54,7 @@ class WritersDesk {
   Members& members_;
   Elders& elders_;
   RunLooks& looks_;
+  RunWaker& runs_;
   RollCall roll_call_;
   EndDesk end_desk_;
   std::map<RunId, Calls> queues_;  // That no roll call has covered yet.

@@ -75,7 +75,7 @@ Task<Sealed> seal_members(Node& node, RunRef run, uint64_t round, size_t page_vo
   for (size_t i = 0; i < epoch.members.size(); ++i) {
     // Whoever is at the address of a member that is not listed may follow another etcd.
     const HelperEntry* now = node.directory.helper(epoch.members[i].id);
-    if (is_forgotten(node.directory, epoch.members[i])) {
+    if (is_forgotten(node.directory, epoch, epoch.members[i])) {
       node.count("handover_without_forgotten_member");
       sealed.states[i] = LedgerState{.standing = Standing::kForgotten};
     } else if (now != nullptr && now->state != HelperState::kLost) {

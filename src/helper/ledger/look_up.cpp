@@ -248,6 +248,35 @@ Task<Result<>> take_in(Node& node, Members& members, RunEntry stored) {
   return take_epoch(node, members, std::move(run), std::move(head), std::move(stored));
 }
 
+WhichNameMe::Reply runs_naming(const Node& node, const Members& members, const HelperId& helper) {
+  WhichNameMe::Reply runs;
+  for (const std::shared_ptr<Member>& copy : members.all()) {
+    const RunRef run = node.directory.run(copy->run());
+    if (run && run->ledger.id == copy->config() && run->ledger.position_of(helper) &&
+        run != node.directory.hint(copy->run()))
+      runs.push_back(*run);
+  }
+  return runs;
+}
+
+Task<> ask_for_own_ledgers(Node& node) {
+  constexpr size_t kMostAsked = 64;  // A whole pool may drain at once.
+  const HelperEntry* own = node.directory.helper(node.self.incarnation);
+  if (own == nullptr || own->former.empty()) co_return;
+  const Inbox<Answer<WhichNameMe::Reply>> answers(node.loop);
+  const WhichNameMe question{node.self.id};
+  size_t awaited = 0;
+  for (const auto& [id, entry] : node.directory.helpers()) {
+    if (awaited == kMostAsked || !is_living(node.directory, entry.identity)) continue;
+    node.ask(entry.identity.address, question, kStrangerPatience, answers);
+    ++awaited;
+  }
+  for (; awaited > 0; --awaited) {
+    const Answer<WhichNameMe::Reply> answer = co_await answers;
+    for (const RunEntry& run : answer.result.value_or(WhichNameMe::Reply())) node.directory.learn(run);
+  }
+}
+
 Task<> settle_doubts(Node& node, Members& members) {
   constexpr size_t kLooksAtOnce = 8;
   const Copies copies = members.doubted();

@@ -26,6 +26,17 @@ Task<Result<>> look_up(Node& node, Members& members, RunId run);
 // The same for a run that has just been read from the store.
 Task<Result<>> take_in(Node& node, Members& members, RunEntry stored);
 
+// The answer has the runs whose ledgers name the asker, and of which etcd has yet to tell.
+struct WhichNameMe {
+  static constexpr uint16_t kType = 104;
+  using Reply = std::vector<RunEntry>;
+  HelperId asker;
+  MSGPACK_DEFINE(asker)
+};
+WhichNameMe::Reply runs_naming(const Node& node, const Members& members, const HelperId& helper);
+// For a drainer. If it has restarted, its disk may have lost all trace of a ledger that needs its answer.
+Task<> ask_for_own_ledgers(Node& node);
+
 // Trusts the doubted copies whose chain the store has. The others stay until the helper drains, since their
 // folders may be put back.
 Task<> settle_doubts(Node& node, Members& members);

@@ -58,11 +58,19 @@ bool is_living(const Directory& directory, const Identity& member) {
   return state == HelperState::kActive || state == HelperState::kDraining;
 }
 
-// If another helper has its id, it has an entry of its own.
-bool is_forgotten(const Directory& directory, const Identity& member) {
-  return std::ranges::any_of(
-      std::array{directory.helper(member.id), directory.helper(member.incarnation)},
-      [&](const HelperEntry* entry) { return entry != nullptr && entry->gives_up(member.incarnation); });
+Incarnation as_member_of(const Epoch& epoch, Incarnation member) {
+  return Incarnation{static_cast<uint64_t>(member) ^ static_cast<uint64_t>(epoch.id)};
+}
+
+// If a living helper has its id, it has an entry of its own.
+bool is_forgotten(const Directory& directory, const Epoch& epoch, const Identity& member) {
+  const auto gives_up = [](const HelperEntry* entry, Incarnation one) {
+    return entry != nullptr && entry->gives_up(one);
+  };
+  const Incarnation part = as_member_of(epoch, member.incarnation);
+  return gives_up(directory.helper(member.id), member.incarnation) ||
+         gives_up(directory.helper(member.incarnation), member.incarnation) ||
+         gives_up(directory.helper(part), part);
 }
 
 bool lacks_a_member(const Directory& directory, const RunEntry& run) {

@@ -15,7 +15,9 @@ bool has_a_quorum(const Directory& directory);
 
 // True if it keeps its lease, in the incarnation that was installed.
 bool is_living(const Directory& directory, const Identity& member);
-bool is_forgotten(const Directory& directory, const Identity& member);
+// Stands for a helper's part in one epoch, which can be forgotten while it lives.
+Incarnation as_member_of(const Epoch& epoch, Incarnation member);
+bool is_forgotten(const Directory& directory, const Epoch& epoch, const Identity& member);
 bool has_living_member(const Directory& directory, const Epoch& epoch);
 // True if a member is draining, has restarted or is lost.
 bool lacks_a_member(const Directory& directory, const RunEntry& run);

@@ -1,5 +1,6 @@
 #include "helper/publish/settle.hpp"
 
+#include "common/async/side_by_side.hpp"
 #include "common/store/results.hpp"
 #include "common/store/run_folder.hpp"
 #include "helper/hold/held_steps.hpp"
@@ -9,6 +10,7 @@ namespace tp {
 
 namespace {
 
+constexpr size_t kStepsAtOnce = 8;
 constexpr Duration kHeldStepsPatience = 2s;
 
 // Where the pool next has the ledger, nobody may remember the holders of a record that is lost.
@@ -33,19 +35,20 @@ Task<Result<bool>> flush_step(Node& node, Flusher& flusher, RunRef run, std::spa
 
 Task<Result<bool>> flush_steps(Node& node, Flusher& flusher, RunRef run, MergedLedger& ledger,
                                StepIndex& most_settled) {
-  bool is_whole = true;
+  std::vector<std::span<Vote>> steps;
+  for (std::span<Vote> votes = ledger.votes; !votes.empty(); votes = votes.subspan(steps.back().size()))
+    steps.emplace_back(votes.begin(), std::ranges::upper_bound(votes, votes.front().step, {}, &Vote::step));
+  Result<bool> is_whole = true;
   StepIndex settled = 0;
-  for (std::span<Vote> votes = ledger.votes; !votes.empty();) {
-    const StepIndex step = votes.front().step;
-    const size_t count = std::ranges::upper_bound(votes, step, {}, &Vote::step) - votes.begin();
-    const Result<bool> has_all = co_await flush_step(node, flusher, run, votes.first(count));
-    if (!has_all) co_return has_all;
-    if (step == ledger.published) is_whole = *has_all;
-    votes = votes.subspan(count);
-    if (++settled <= most_settled) continue;
+  const auto settle = [&](size_t index) -> Task<> {
+    if (!is_whole) co_return;
+    const Result<bool> has_all = co_await flush_step(node, flusher, run, steps[index]);
+    if (is_whole && (!has_all || steps[index].front().step == ledger.published)) is_whole = has_all;
+    if (!has_all || ++settled <= most_settled) co_return;
     most_settled = settled;
     node.count("steps_settled");
-  }
+  };
+  co_await side_by_side(node.loop, steps.size(), kStepsAtOnce, settle);
   co_return is_whole;
 }
 
