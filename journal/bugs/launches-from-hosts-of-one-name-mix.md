@@ -8,6 +8,7 @@
 
 **Fixed in part.** Before a machine joins the newest launch, the helper looks at the four before it. If one lacks that machine too, and has shown life since the machine's ranks were started, `open` is refused.
 That covers launches whose same machines open first. `test_so_is_one_that_two_living_launches_with_its_address_await` shows it.
+The tester's script now times out, since its ranks wait for the turn of one that is refused. With the turn passed on at exit, both launches fail and no step is mixed.
 
 **Cost.** After a launch that died before all its machines had opened the run, the next one's may wait up to 10 s, which is longer than the living are silent. Each machine makes up to four more reads of the store.
 

@@ -9,7 +9,7 @@
 **Fix.** `tidepool run` has Open MPI forward `ENVIRONMENT`, which a submission sets to `BATCH`, and `LSB_JOBID`. Version 4 takes such a list in `mca_base_env_list_internal`, and version 5 in `pmdl_ompi_include_envars`.
 Both were tried beside `-x`, the second with 5.0.11. Agreeing through the pool was not chosen: a rank behind ssh that asks first would have to wait for a peer, which may never open the run.
 
-**Left.** Version 4 warns of a listed variable that is not set, and LSF is not known to set `ENVIRONMENT`. So an LSF job that is submitted from outside any job is not recognised behind ssh. PBS, LSF and Grid Engine themselves were not run.
+Version 4 warns of a listed variable that is not set, and LSF is not known to set `ENVIRONMENT`. So outside an LSF job, an empty `LSB_QUEUE` is set and forwarded. PBS, LSF and Grid Engine themselves were not run.
 
 **Test.** `test_but_not_in_a_job_that_the_command_has_submitted`.
 

@@ -6,6 +6,7 @@ import pytest
 
 import tidepool
 from faults.rig.network import namespaces_unavailable
+from open_bugs.expecting import expect, open_bug
 from support.adios2_site import WRITE, values_in
 from support.build import TIDEPOOL
 from support.processes import wait_until
@@ -197,3 +198,28 @@ with adios2.Stream(io, "outage.bp", "w") as file:
         signal_helpers(signal.SIGCONT)
         os._exit(0)""")
     assert len(list(tidepool.results(site.pool.store)["outage"].follow(timeout=60))) == 1
+
+
+def append_in_an_outage(site, pool, meanwhile):
+    site.pool = pool
+    site.use_pool(Finish="false")
+    site.python(OTHER + f"""
+import pathlib
+write("f", "w", 0); {meanwhile}
+store = pathlib.Path("{pool.store}")
+away = store.rename(store.with_name("away"))
+store.touch()
+write("f", "a", 9)
+store.unlink()
+away.rename(store)""")
+
+
+def test_a_run_that_is_left_open_takes_appends_while_the_store_is_down(site, make_pool):
+    append_in_an_outage(site, make_pool(3), "")
+    assert values_in(site, "f", 1) == [0, 9]
+
+
+@open_bug("only the store knows of the other program's run")
+def test_and_they_follow_those_of_another_program(site, make_pool):
+    append_in_an_outage(site, make_pool(3), "other({'Finish': 'true'}, 'f', 'a', 1)")
+    expect(len(tidepool.results(site.pool.store).runs("f")) == 3, "the step went into a superseded run")

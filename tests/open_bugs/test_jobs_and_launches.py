@@ -5,7 +5,7 @@ import pytest
 import tidepool
 from open_bugs.expecting import expect, open_bug
 from support.processes import wait_until
-from writer.ranks import PRELUDE, command, judged_job, run, slow_rank, through_ssh, under_mpich, under_srun
+from writer.ranks import PRELUDE, command, judged_job, run, slow_rank, under_mpich, under_srun
 
 ONE_WRITER = """
 pool = tidepool.connect(sys.argv[1])
@@ -37,14 +37,6 @@ def test_a_script_that_restarts_its_solver_mixes_no_step(shared_pool):
     judged_job(*(command(shared_pool, "restarted", f"start(2); put([0], rank, value={attempt})",
                          under=["env", f"RANK={rank}"]) for attempt, rank in [(1, 0), (2, 0), (2, 1)]))
     expect_no_mixed_step(shared_pool, "restarted")
-
-
-@open_bug("Open MPI 4 cannot be told to forward a variable that may not be set")
-def test_an_lsf_job_from_a_login_node_keeps_its_ranks_behind_ssh(shared_pool, tmp_path):
-    launcher = ["env", "LSB_JOBID=2", *through_ssh(tmp_path), "-n", 2]
-    done = judged_job(command(shared_pool, "lsf", "start(2); os.write(1, f'{sim.run} '.encode())", launcher))
-    first, second = done.stdout.split()
-    expect(first == second, f"one launch opened {first} and {second}")
 
 
 UNSENT = {

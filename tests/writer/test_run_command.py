@@ -63,7 +63,8 @@ def test_and_a_name_that_the_job_s_script_has_set(shared_pool, tmp_path):
 @pytest.mark.parametrize("name, before, after", [
     ("slurm", {"SLURM_JOB_ID": 1, "ENVIRONMENT": "BATCH"}, ["ENVIRONMENT=BATCH", "SLURM_JOB_ID=2"]),
     ("pbs", {}, ["ENVIRONMENT=BATCH", "PBS_JOBID=2"]),
-    ("lsf", {"LSB_JOBID": 1}, ["LSB_JOBID=2"])])
+    ("lsf", {"LSB_JOBID": 1}, ["LSB_JOBID=2"]),
+    ("lsf-login", {}, ["LSB_JOBID=2", "LSB_QUEUE=normal"])])
 def test_but_not_in_a_job_that_the_command_has_submitted(shared_pool, tmp_path, name, before, after):
     launcher = judged(["env", *after, *through_ssh(tmp_path)])
     assert launch(launcher, 2, shared_pool, name, "start(2); put([0], rank)", **before).returncode == 0

@@ -18,6 +18,8 @@ constexpr const char* kNotesVariable = "TIDEPOOL_JOB_NOTES";
 // Slurm, PBS and Grid Engine set it to "BATCH" in each job that is submitted, but not in one that srun or
 // salloc makes. `tidepool run` clears that, so that it shows a submission since.
 constexpr const char* kBatchVariable = "ENVIRONMENT";
+// LSF sets it in each job. Unlike the job's id, it misleads no launcher if it is there but empty.
+constexpr const char* kQueueVariable = "LSB_QUEUE";
 
 // Empty outside a batch job.
 std::string batch_job(const Surroundings& surroundings) {
@@ -31,6 +33,7 @@ std::string batch_job(const Surroundings& surroundings) {
 bool is_submitted(const std::string& commands_batch, const Surroundings& surroundings) {
   const std::string own_batch = batch_job(surroundings);
   if (!own_batch.empty() && own_batch == commands_batch) return false;
+  if (commands_batch.empty() && surroundings.has_any({kQueueVariable})) return true;
   const std::string mark = surroundings.text(kBatchVariable);
   // A script may have put the variable to its own use.
   return mark == "BATCH" || surroundings.has_any({"PBS_JOBID", "LSB_JOBID"}) ||
@@ -42,9 +45,10 @@ bool is_submitted(const std::string& commands_batch, const Surroundings& surroun
 void add_forwarding(std::map<std::string, std::string>& variables, const Surroundings& surroundings) {
   constexpr const char* kOfVersion4 = "OMPI_MCA_mca_base_env_list_internal";
   constexpr const char* kOfVersion5 = "PMIX_MCA_pmdl_ompi_include_envars";
-  // Version 4 warns of a variable that is not set.
-  variables[kOfVersion4] = fmt::format("{};{}{}", kBatchVariable, kRunVariable,
-                                       surroundings.has_any({"LSB_JOBID"}) ? ";LSB_JOBID" : "");
+  const bool is_under_lsf = surroundings.has_any({"LSB_JOBID"});
+  if (!is_under_lsf) variables[kQueueVariable] = "";  // Version 4 warns of a variable that is not set.
+  variables[kOfVersion4] =
+      fmt::format("{};{};{}", kBatchVariable, is_under_lsf ? "LSB_JOBID" : kQueueVariable, kRunVariable);
   variables[kOfVersion5] = fmt::format("{},{},{},LSB_JOBID", surroundings.text(kOfVersion5, "OMPI_*,OPAL_*"),
                                        kBatchVariable, kRunVariable);
 }

@@ -5,6 +5,8 @@
 
 #include <atomic>
 
+#include "common/base/digest.hpp"
+
 namespace tp {
 namespace {
 
