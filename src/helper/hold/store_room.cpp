@@ -1,6 +1,7 @@
 #include "helper/hold/store_room.hpp"
 
 #include "common/store/ballast.hpp"
+#include "helper/hold/pack_rules.hpp"
 #include "helper/hold/room_rule.hpp"
 
 namespace tp {
