@@ -33,6 +33,7 @@ An independent test found that the first thread still ended with 0 if an exit ha
 **Cost.** A watchdog ends the process after up to 60 s, where 598ee29 ended at once and dropped the puts.
 
 **What is left.** A handler that has interrupted `malloc` holds a lock that saving the puts needs, and the library cannot see that it does. `test_exit_from_a_signal_handler_that_has_interrupted_malloc_ends` is expected to fail.
+A probe of the lock from another thread could only time out, which a busy thread does too, and the one way out is `_exit`. That would skip the exit handlers of programs that are sound.
 
 ## Workers of Python 3.13
 

@@ -151,3 +151,17 @@ call submit_or_print(step%append("ions", rows))""")
     step = published(simulation.pool, simulation.name, 0)
     assert list(step["ions/aimed"][...]) == [5, 6, 7, 7, 6]
     assert [list(step[f"ions/{name}"][...]) for name in ("id", "re")] == [[5, 6, 7, 7, 6], [1, 2, 3, 3, 2]]
+
+
+class Refused(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="gfortran 12 passes the cells, and not the component")
+def test_fortran_puts_a_transposed_component(output_of):
+    if "transpose(cells%x)" in output_of("""
+type cell; real(8) :: x = 1, y = 2; end type
+type(cell) :: cells(3, 4)
+call begin_step()
+call submit_or_print(step%put(tidepool_field("u", [4, 3]), [1, 1], transpose(cells%y)))"""):
+        raise Refused

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from support.processes import wait_until
 from support.writing import published
 
 MARKED = {"attributes": {"missing_value": -999.9}}
@@ -129,3 +130,21 @@ def test_a_dispute_over_a_repeated_long_attribute_is_reported(shared_pool):
                 for number in range(3):
                     deck = {"deck": str(writer) * 1000} if number in (writer, 2) else None
                     sim.step(number, attributes=deck).submit()
+
+
+def test_a_disputed_long_attribute_is_sent_again_once_its_writer_has_heard(shared_pool):
+    def is_told():
+        try:
+            return sims[0].flush()
+        except tidepool.InvalidBlock as error:
+            return "repeats a value that was disputed" in str(error)
+
+    with tidepool.connect(shared_pool.file) as client:
+        sims = [client.open("settled", writer=writer, writers=2) for writer in (0, 1)]
+        for writer, number, letter in (0, 0, "a"), (0, 1, "a"), (1, 0, "b"):
+            sims[writer].step(number, attributes={"deck": letter * 1000}).submit()
+        sims[1].step(1).submit()
+        wait_until(is_told, what="the dispute to be reported")
+        sims[0].step(2, attributes={"deck": "a" * 1000}).submit()
+        sims[1].step(2).submit()
+    assert published(shared_pool, "settled", 2).attributes == {"deck": "a" * 1000}

@@ -25,14 +25,10 @@ Result<Procession::Marks> read_lasting_marks(Store& store, const RunId& run, Ste
   });
 }
 
-// The same whether values are sent or only named.
+// A value that is sent never repeats one that was only named, since that may not have been found.
 std::optional<Digest> digest_of_attributes(const IndexDraft& index) {
-  std::map<AttributeName, Digest> all;
-  for (const auto& [name, repeated] : index.repeated) all[name] = repeated.digest;
-  for (const auto& [owner, named] : index.attributes) {
-    for (const auto& [name, value] : named) all[{owner, name}] = digest_of_attribute(value);
-  }
-  return all.empty() ? std::nullopt : std::optional(digest_of(bytes_of(serialize(all))));
+  if (index.attributes.empty() && index.repeated.empty()) return std::nullopt;
+  return digest_of(bytes_of(serialize(std::tie(index.attributes, index.repeated))));
 }
 
 void add_recalled(StepDraft& draft, StepAttributes values) {
