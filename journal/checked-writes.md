@@ -59,7 +59,7 @@ The peak's CPU for each GB hardly moved, which points at the disk that now reads
 A worker checks each chunk's checksum just before the write, which is one more pass of XXH3 over the pack and is not in the figures above. If one is wrong, the pack's records leave the cache, and the next try reads them from the disk. A header is encoded again and compared
 with the checksum that it had when it was staged.
 
-**Where it ends.** Memory that changes between that check and the CRC, or the write to a folder, is not noticed until the block is read.
+That left memory that changed [between the check and the write](bugs/memory-changed-during-a-write.md).
 
 **Tests.** `tests/store/test_checked_writes.py` has a proxy before MinIO and flips bits in a running helper; all three cases fail at cbc8131. `tests/store/checked_writes_test.cpp` has the folder, and servers that ignore or refuse the CRC.
 

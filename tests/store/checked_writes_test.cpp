@@ -2,6 +2,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include "common/store/contents_check.hpp"
 #include "common/store/s3_checksums.hpp"
 #include "common/store/s3_store.hpp"
 #include "store/fixtures.hpp"
@@ -39,6 +40,30 @@ TEST(CheckedWrites, AFolderNamesNoFileThatReadsBackDamaged) {
     EXPECT_THAT(names_in(*store, "run"), testing::ElementsAre("other"));
     must(store->put("sound", contents));
   }
+}
+
+TEST(CheckedWrites, AFolderHasItsOwnerCheckAFileBetweenWritingAndNamingIt) {
+  const ScratchFolder scratch;
+  const std::unique_ptr<Store> store = must(open_store(scratch.path));
+  const Buffers pack = text("pack");
+  const ContentsCheck check(pack, [&] {
+    EXPECT_FALSE(std::filesystem::is_empty(scratch / "run"));
+    EXPECT_FALSE(std::filesystem::exists(scratch / "run/pack"));
+    return false;
+  });
+  EXPECT_FALSE(store->put("run/pack", pack));
+  EXPECT_FALSE(store->put_leaving("run/pack", pack, 1));
+  must(store->put("run/other", text("pack")));
+  EXPECT_THAT(names_in(*store, "run"), testing::ElementsAre("other"));
+}
+
+TEST(CheckedWrites, ABucketGetsNothingThatItsOwnerFindsChanged) {
+  ::setenv("no_proxy", "127.0.0.1", 1);
+  const ScriptedServer server({HttpReply{}});
+  const Buffers pack = text("pack");
+  const ContentsCheck check(pack, [] { return false; });
+  EXPECT_FALSE(make_s3_store({.bucket = "bucket", .endpoints = {server.endpoint()}})->put("key", pack));
+  EXPECT_TRUE(server.requests().empty());
 }
 
 TEST(CheckedWrites, ChecksumsAreThoseOfTheStandards) {

@@ -13,6 +13,8 @@
 #include <cstring>
 #include <mutex>
 
+#include "common/store/contents_check.hpp"
+
 namespace tp {
 namespace {
 
@@ -156,6 +158,8 @@ SystemResult<> write_durably(const Descriptor& file, const Buffers& contents) {
   SystemResult<> written = direct ? write_direct(file, contents, *stage) : write_buffered(file, contents);
   if (written) written = outcome_of(::fdatasync(file.number()));
   if (written) written = read_back(file, contents, *stage);
+  if (written && !ContentsCheck::passes(contents))
+    written = tl::unexpected(make_error_code(std::errc::bad_message));
   stages.give_back(std::move(stage));
   return written;
 }

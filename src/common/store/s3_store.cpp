@@ -4,6 +4,7 @@
 #include <optional>
 #include <pugixml.hpp>
 
+#include "common/store/contents_check.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/s3_checksums.hpp"
 #include "common/store/s3_client.hpp"
@@ -188,6 +189,8 @@ class S3Store final : public Store {
 
   Result<S3Response> send(std::string_view action, const std::string& key, S3Request request,
                           const std::function<bool(const S3Response&)>& settles) {
+    if (request.body != nullptr && !ContentsCheck::passes(*request.body))
+      return fail(Code::kUnavailable, "cannot {} {}: it has changed in memory", action, key);
     if (auto valid = check_key(key); !valid) return fail(valid.error());
     const std::string object = client_.location().prefix + key;
     for (const std::string_view part : split(object, '/')) request.target += '/' + percent_encode(part);

@@ -4,6 +4,7 @@
 
 #include "common/async/heartbeat.hpp"
 #include "common/format/pack.hpp"
+#include "common/store/contents_check.hpp"
 #include "common/store/results.hpp"
 #include "helper/hold/step_files.hpp"
 #include "helper/node/tidy.hpp"
@@ -32,10 +33,19 @@ size_t blocks_in(const Node& node, const StepName& step) {
 // kCorrupt, with nothing written, if a record no longer has the checksums that it was staged with.
 Result<> put_pack(Store& store, const StepName& step, const std::string& name,
                   const std::vector<Record>& records, uint64_t leaves_free) {
-  for (const Record& record : records) {
-    if (Result<> intact = check_body(record.header, record.body); !intact) return intact;
-  }
-  return put_step_file_leaving(store, step, name, encode_pack(records), leaves_free);
+  const Buffers pack = encode_pack(records);
+  const uint64_t index = checksum(pack.front().span());
+  Result<> intact;
+  const auto is_intact = [&] {
+    if (checksum(pack.front().span()) != index) intact = fail(Code::kCorrupt, "a pack's index has changed");
+    for (size_t i = 0; intact && i < records.size(); ++i)
+      intact = check_body(records[i].header, records[i].body);
+    return intact.has_value();
+  };
+  if (!is_intact()) return intact;
+  const ContentsCheck again(pack, is_intact);
+  const Result<> written = put_step_file_leaving(store, step, name, pack, leaves_free);
+  return intact ? written : intact;
 }
 
 }  // namespace
