@@ -182,7 +182,10 @@ std::optional<ViewEntry> Placer::choose(Job& job) {
     std::optional<ViewEntry> elsewhere = routes_.for_copy(piece.run, width, avoided, now, true);
     if (elsewhere && !routes_.is_resting(elsewhere->address, now)) return elsewhere;
   }
-  return routes_.for_copy(piece.run, width, job.taken(), now, keeps_apart(piece), job.tried);
+  // A repair keeps all its helpers busy, and begins many pieces at once. All would go to the first to be
+  // free.
+  const Duration bearable_wait = piece.repairs ? kLongestHold : 0s;
+  return routes_.for_copy(piece.run, width, job.taken(), now, keeps_apart(piece), job.tried, bearable_wait);
 }
 
 void Placer::start_copy(Job& job) {

@@ -66,7 +66,7 @@ const Routes::Known& Routes::known(const Address& helper) const {
 
 std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
                                           const std::vector<ViewEntry>& taken, Instant now, bool apart,
-                                          const std::set<Address>& tried) {
+                                          const std::set<Address>& tried, Duration bearable_wait) {
   enum Tier : uint8_t { kOtherDomain, kSameDomain, kResting };
   struct Best {
     const ViewEntry* helper = nullptr;
@@ -91,7 +91,8 @@ std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
     ++tier.seen;
     if (!rests && state.busy_until <= now) ++tier.free;
     const Instant turn = tried.contains(helper.address) ? Instant::max() : Instant();
-    const std::tuple load{rests ? turn : std::max(state.busy_until, now), state.bytes, state.time_given};
+    const std::tuple load{rests ? turn : std::max(state.busy_until, now + bearable_wait), state.bytes,
+                          state.time_given};
     if (tier.helper == nullptr || load < tier.load)
       std::tie(tier.helper, tier.load) = std::pair(&helper, load);
     if (best[kOtherDomain].free == width) break;

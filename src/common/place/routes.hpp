@@ -45,9 +45,11 @@ class Routes {
   // `apart`, it turns to their domains when no other will serve.
   // Each gets an equal share of this sender's time, so one that takes twice as long gets half the copies.
   // A dead one takes no time at all, so among those that rest, the `tried` ones come last.
+  // Those that will be free within `bearable_wait` are compared by their load alone.
   [[nodiscard]] std::optional<ViewEntry> for_copy(const RunShape& run, size_t width,
                                                   const std::vector<ViewEntry>& taken, Instant now,
-                                                  bool apart = false, const std::set<Address>& tried = {});
+                                                  bool apart = false, const std::set<Address>& tried = {},
+                                                  Duration bearable_wait = 0s);
   // Passes over `skip` of those that are well and not among `asked`, in another domain than theirs if it can.
   // Empty if all are among them.
   [[nodiscard]] Address for_call(const RunShape& run, size_t skip, const std::vector<Address>& asked,
