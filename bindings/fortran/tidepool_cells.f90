@@ -59,14 +59,14 @@ contains
     if (present(threads)) most_threads = max(threads, 0)
     call find_room(array, bytes, packed, place, size_bytes)
     status = r_step_read(step, to_c(field), first(axes:1:-1) - 1, cells(axes:1:-1), gaps(axes:1:-1), place, size_bytes, &
-                         most_threads)
+                         int(most_threads, c_int32_t))
     if (status == 0 .and. allocated(packed)) call scatter(packed, array, bytes)
   end function
 
-  integer function level_or_coarsest(level)
+  integer(c_int32_t) function level_or_coarsest(level)
     integer, intent(in), optional :: level
     level_or_coarsest = -1
-    if (present(level)) level_or_coarsest = level
+    if (present(level)) level_or_coarsest = int(level, c_int32_t)
   end function
 
   integer function take_steps(field, list, numbers) result(status)

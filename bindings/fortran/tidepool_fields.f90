@@ -76,7 +76,7 @@ contains
       logical, intent(in) :: flags(:)
       integer :: axis
       do axis = 1, size(flags)
-        bits = ior(shiftl(bits, 1), merge(1, 0, flags(axis)))
+        bits = ior(shiftl(bits, 1), int(merge(1, 0, flags(axis)), kind(bits)))
       end do
     end subroutine
   end subroutine

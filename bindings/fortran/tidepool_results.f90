@@ -187,7 +187,9 @@ contains
   integer function run_state(run, state) result(status)
     class(tidepool_results_run), intent(in) :: run
     integer, intent(out) :: state
-    status = r_run_state(run%handle, state)
+    integer(c_int) :: found
+    status = r_run_state(run%handle, found)
+    if (status == 0) state = found
   end function
 
   integer function run_json(run, text) result(status)
@@ -222,11 +224,13 @@ contains
     character(*), intent(in) :: field
     type(tidepool_field_info), intent(out) :: info
     type(c_figures) :: figures
+    integer(c_int) :: found_kind
     integer(c_int32_t), pointer :: levels(:)
     type(c_ptr) :: list
     integer(c_size_t) :: count
     status = shape_of(step%handle, field, figures, info%shape)
-    if (status == 0) status = r_step_kind(step%handle, to_c(field), info%kind)
+    if (status == 0) status = r_step_kind(step%handle, to_c(field), found_kind)
+    if (status == 0) info%kind = found_kind
     if (status == 0) status = r_step_levels(step%handle, to_c(field), list, count)
     if (status /= 0) return
     call c_f_pointer(list, levels, [count])
@@ -247,7 +251,7 @@ contains
     type(tidepool_results_step), intent(out) :: opened
     integer, intent(in) :: level
     opened%number = step%number
-    status = r_step_level(step%handle, level, opened%handle)
+    status = r_step_level(step%handle, int(level, c_int32_t), opened%handle)
   end function
 
   ! Box n starts at starts(:, n), and has the shape shapes(:, n).

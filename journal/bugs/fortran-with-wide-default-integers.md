@@ -4,9 +4,8 @@
 
 **How it shows.** gfortran rejects the installed sources with that flag, which a solver's build may give to every file.
 
-**Cause.** Not traced. They seem to use default integers where a fixed kind is declared.
+**Cause.** Seven statements gave default integers where C's are declared.
 
-**Not fixed.** No fix has been tried.
+**Fix.** They are converted.
 
-**Test.** `test_the_fortran_sources_compile_with_default_integers_of_eight_bytes` in `tests/open_bugs/test_setting_up.py` is expected to
-fail.
+**Test.** `test_the_fortran_sources_compile_with_default_integers_of_eight_bytes`.

@@ -6,6 +6,6 @@
 
 **Cause.** Its `CMakeLists.txt` is a part of the source tree's build, and links `tp_plugin_api`, which only that has.
 
-**Not fixed.** No fix has been tried.
+**Fix.** By itself it finds the installed package, and takes its headers.
 
-**Test.** `test_the_installed_plugin_example_builds_by_itself` in `tests/open_bugs/test_setting_up.py` is expected to fail.
+**Test.** `test_the_installed_plugin_example_builds_by_itself`.
