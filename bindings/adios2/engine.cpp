@@ -29,6 +29,12 @@ adios2::Engine Engine::handle() const {
   refuse("the engine is not among those of IO {}", quoted_text(m_IO.Name()));
 }
 
+Opening Engine::opening() const {
+  Opening opened = opening_of(handle());
+  opened.place = (folder_ / opened.path / "").lexically_normal();
+  return opened;
+}
+
 Window Engine::memory_of(const adios2::core::Selection& selection, const Dims& count,
                          const std::string& variable) const {
   if (!selection.HasMemorySelection()) return Window::whole(count);

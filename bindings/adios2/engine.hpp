@@ -1,6 +1,8 @@
 // What the writing and the reading engine share.
 #pragma once
 
+#include <filesystem>
+
 #include "internals.hpp"
 #include "settings.hpp"
 #include "types.hpp"
@@ -17,7 +19,7 @@ class Engine : public adios2::plugin::PluginEngineInterface {
   [[nodiscard]] virtual size_t current_step() const = 0;
   // Known only once IO::Open has returned.
   [[nodiscard]] adios2::Engine handle() const;
-  [[nodiscard]] Opening opening() const { return opening_of(handle()); }
+  [[nodiscard]] Opening opening() const;
 
   [[nodiscard]] Dims reordered(Dims axes) const { return in_order(std::move(axes), is_column_major_); }
 
@@ -27,6 +29,9 @@ class Engine : public adios2::plugin::PluginEngineInterface {
 
   const Settings settings_;
   const bool is_column_major_;
+
+ private:
+  const std::filesystem::path folder_ = std::filesystem::current_path();
 };
 
 std::unique_ptr<Engine> make_writer(adios2::IO io, adios2::Mode mode);

@@ -68,16 +68,20 @@ void Input::look_for_restart() {
       ended + std::min<std::chrono::nanoseconds>(kRestForEachLook * (ended - began), std::chrono::seconds(1));
 }
 
-size_t Input::count_ahead() {
+size_t Input::count_ahead(std::optional<tidepool::Step>& last) {
   try {
     find_run();
   } catch (const tidepool::Error& error) {
     if (error.status() != TIDEPOOL_NOT_FOUND) throw;
     return 0;
   }
-  if (named_run_)
-    return std::ranges::count_if(run_->steps(), [&](int64_t number) { return number >= from_; });
+  if (named_run_) {
+    const std::vector<int64_t> steps = run_->steps();
+    if (!steps.empty()) last = run_->step(steps.back());
+    return steps.end() - std::ranges::lower_bound(steps, from_);
+  }
   list_timeline();
+  if (!listed_.empty()) last = results_.run(simulation_, listed_.back().second).step(listed_.back().first);
   return listed_.size();
 }
 

@@ -17,7 +17,7 @@ class Input {
   // Sets `step` if the status is OK. A negative timeout is none.
   adios2::StepStatus next(double timeout_s, std::optional<tidepool::Step>& step);
   // Of the published steps that next() has yet to give.
-  size_t count_ahead();
+  size_t count_ahead(std::optional<tidepool::Step>& last);
 
  private:
   // Takes up the newest run that has not ended without a step, and says whether that is another than before.

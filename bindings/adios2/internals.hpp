@@ -16,6 +16,11 @@ struct Opening {
   std::string path;
   int rank = 0;
   int ranks = 1;
+  std::string place;  // The path, made absolute and normal.
+
+  [[nodiscard]] bool has_file_of(const Opening& other) const {
+    return path == other.path || place == other.place;
+  }
 };
 
 std::vector<adios2::Engine> engines_of(adios2::IO io);

@@ -1,5 +1,7 @@
 #include "output.hpp"
 
+#include <unistd.h>
+
 #include <atomic>
 #include <mutex>
 #include <utility>
@@ -29,9 +31,10 @@ namespace {
 
 std::shared_ptr<Output::History> history_of(const std::string& pool, const std::string& simulation) {
   static std::mutex mutex;
-  static std::map<std::pair<std::string, std::string>, std::shared_ptr<Output::History>> all;
+  // A forked child starts afresh.
+  static std::map<std::tuple<pid_t, std::string, std::string>, std::shared_ptr<Output::History>> all;
   const std::scoped_lock lock(mutex);
-  return all.try_emplace({pool, simulation}, std::make_shared<Output::History>()).first->second;
+  return all.try_emplace({getpid(), pool, simulation}, std::make_shared<Output::History>()).first->second;
 }
 
 // The number after the steps of the runs that have followed this process's last, if they have any. Every rank
@@ -71,7 +74,7 @@ std::string default_run(const tidepool::Pool& pool, const std::string& name) {
 void open_run(Output::History& history, const Settings& settings, const Opening& opening, bool appends) {
   constexpr int kMostPassedOver = 10'000;
   const std::string name = settings.simulation(opening.path);
-  if (history.runs > 0 && settings.finishes && history.opening.path != opening.path) {
+  if (history.runs > 0 && settings.finishes && !opening.has_file_of(history.opening)) {
     refuse(
         "{} would replace {} as simulation {}: give each its own Name, or set Finish to false to join "
         "them",
@@ -105,7 +108,7 @@ void open_run(Output::History& history, const Settings& settings, const Opening&
 bool goes_on(const Output::History& history, const Settings& settings, const Opening& opening, bool appends) {
   constexpr double kPatienceS = 2;
   if (opening.rank != history.opening.rank || opening.ranks != history.opening.ranks) return false;
-  if (!appends || opening.path != history.opening.path) return true;
+  if (!appends || !opening.has_file_of(history.opening)) return true;
   if (settings.kept_of(history.next_step) < history.next_step) return false;
   try {
     return !end_of_later_runs(history, history.connection->simulation, kPatienceS);

@@ -32,6 +32,11 @@ StoredAttributes attributes_in(const tidepool::Step& step) {
   return found;
 }
 
+// Deleted steps count for the engine's writer, and so they do here. Other programs' numbers may skip.
+size_t steps_through(const tidepool::Step& step, size_t counted) {
+  return std::ranges::binary_search(step.fields(), std::string(kNotesField)) ? step.number() + 1 : counted;
+}
+
 // The variables of one step. They must be removed from the IO before this ends, unless the IO ends with it.
 class Catalog final : public VariableSource {
  public:
@@ -109,7 +114,7 @@ class Reader final : public Engine {
     std::optional<tidepool::Step> step;
     const adios2::StepStatus status = input().next(timeout_s, step);
     if (!step) return status;
-    ++steps_;
+    steps_ = steps_through(*step, steps_ + 1);
     remove_variables();
     StoredAttributes attributes = attributes_in(*step);
     for (const auto& [name, value] : attributes.of_run) {
@@ -131,7 +136,11 @@ class Reader final : public Engine {
     set_in_step(handle(), is_in_step_ = false);
   }
 
-  size_t Steps() const override { return steps_ + input().count_ahead(); }
+  size_t Steps() const override {
+    std::optional<tidepool::Step> last;
+    const size_t count = steps_ + input().count_ahead(last);
+    return last ? steps_through(*last, count) : count;
+  }
 
   adios2::MinVarInfo* MinBlocksInfo(const std::string& name, size_t step) const override {
     return catalog_ ? catalog_->describe(name, step) : nullptr;

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 #include <filesystem>
+#include <mutex>
 #include <sstream>
 
 namespace tp::adios {
@@ -37,6 +38,16 @@ std::optional<size_t> fit_of(const std::string& pattern, const std::string& vari
   if (std::ranges::equal(pattern, variable, spells)) return SIZE_MAX;
   if (pattern.empty() || fnmatch(pattern.c_str(), variable.c_str(), 0) == 0) return pattern.size();
   return std::nullopt;
+}
+
+// A program may change its folder between two openings.
+std::string lasting_path(const std::string& given) {
+  static std::mutex mutex;
+  static std::map<std::string, std::string> found;
+  const std::scoped_lock lock(mutex);
+  if (std::error_code ignored; std::filesystem::exists(given, ignored))
+    found[given] = std::filesystem::absolute(given);
+  return found.try_emplace(given, given).first->second;
 }
 
 }  // namespace
@@ -72,6 +83,7 @@ Settings::Settings(const std::map<std::string, std::string>& parameters) {
     if (same_word(key, "PointwiseError")) add_bounds(key, text, &tidepool::Field::pointwise_error);
   }
   if (pool.empty()) refuse("the engine needs the parameter Pool, with the path of a pool file");
+  pool = lasting_path(pool);
 }
 
 std::string Settings::simulation(const std::string& path) const {

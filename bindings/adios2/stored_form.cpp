@@ -2,6 +2,7 @@
 
 #include <charconv>
 #include <cmath>
+#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "common/base/digest.hpp"
@@ -77,6 +78,31 @@ void take_values(const Attribute& stored, std::vector<std::complex<T>>& numbers)
   for (size_t i = 0; i + 1 < parts.size(); i += 2) numbers.emplace_back(parts[i], parts[i + 1]);
 }
 
+constexpr const char* kEscapedType = "escaped string";
+
+// As JSON has them, for an attribute cannot hold every control character.
+Attribute escaped(const Attribute& value) {
+  std::vector<std::string> texts;
+  take_values(value, texts);
+  for (std::string& text : texts) text = nlohmann::json(text.substr(0, text.find('\0'))).dump(-1, ' ', true);
+  return attribute_from(texts);
+}
+
+Attribute unescaped(const Attribute& stored) {
+  std::vector<std::string> texts;
+  take_values(stored, texts);
+  for (std::string& text : texts) text = nlohmann::json::parse(text).get<std::string>();
+  return attribute_from(texts);
+}
+
+bool needs_escaping(const Attribute& value) {
+  const auto has_control = [](const std::string& text) {
+    return std::ranges::any_of(text, [](unsigned char letter) { return std::iscntrl(letter) != 0; });
+  };
+  return (has_control(value.text) || std::ranges::any_of(value.texts, has_control)) &&
+         !check_attributes({{"any", value}});
+}
+
 // What an attribute is taken for if it has no note.
 Note plain_note(const std::string& name, const Attribute& value) {
   const std::string type = !value.integers.empty() ? adios2::GetType<int64_t>()
@@ -111,13 +137,16 @@ StoredAttributes stored_attributes(adios2::IO io) {
     const std::string type = io.AttributeType(name);
     with_type(type, [&]<class T>(const T&) {
       const adios2::Attribute<T> given = io.InquireAttribute<T>(name);
-      const Attribute value = attribute_from(given.Data());
+      Attribute value = attribute_from(given.Data());
+      const bool is_escaped = needs_escaping(value);
+      if (is_escaped) value = escaped(value);
       const std::string stored_name =
           name != kModeAttribute && check_attributes({{name, value}}) ? name : alias_of(name);
       if (const Result<> sound = check_attributes({{stored_name, value}}); !sound)
         refuse("{}", sound.error().message);
       all.of_run[stored_name] = value;
-      all.notes[note_key("attribute", stored_name)] = Note{name, type, !given.IsValue()}.stored();
+      all.notes[note_key("attribute", stored_name)] =
+          Note{name, is_escaped ? kEscapedType : type, !given.IsValue()}.stored();
     });
   }
   return all;
@@ -127,9 +156,10 @@ void define_attribute(adios2::IO io, const std::string& stored_name, const Attri
                       const Attributes& notes) {
   const Note note = noted(notes, "attribute", plain_note(stored_name, value));
   io.RemoveAttribute(note.name);
-  with_type(note.type, [&]<class T>(const T&) {
+  const bool is_escaped = note.type == kEscapedType;
+  with_type(is_escaped ? adios2::GetType<std::string>() : note.type, [&]<class T>(const T&) {
     std::vector<T> values;
-    take_values(value, values);
+    take_values(is_escaped ? unescaped(value) : value, values);
     if (note.is_array || values.size() != 1) {
       io.DefineAttribute<T>(note.name, values.data(), values.size(), "", "/", /*allowModification=*/true);
     } else {

@@ -160,7 +160,7 @@ class Writer final : public Engine {
   void put(adios2::Variable<std::string> variable, const std::string* text, bool /*may_wait*/) {
     if (variable.ShapeID() != ShapeID::GlobalValue)
       refuse("variable {}: a string must be a global value", quoted_text(variable.Name()));
-    put_value(name_for(variable), *text);
+    put_value(name_for(variable), text->substr(0, text->find('\0')));  // As BP5 does.
   }
 
   // The step's last one counts.

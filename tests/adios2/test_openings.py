@@ -223,3 +223,66 @@ def test_a_run_that_is_left_open_takes_appends_while_the_store_is_down(site, mak
 def test_and_they_follow_those_of_another_program(site, make_pool):
     append_in_an_outage(site, make_pool(3), "other({'Finish': 'true'}, 'f', 'a', 1)")
     expect(len(tidepool.results(site.pool.store).runs("f")) == 3, "the step went into a superseded run")
+
+
+def test_a_program_may_change_its_folder_respell_its_file_and_fork(site):
+    (site.dir / "pool").symlink_to(site.pool.dir)
+    site.use_pool(Pool="pool")
+    site.python(WRITE + """
+import os
+os.mkdir("case")
+with adios2.Stream(io, "moving.bp", "w") as file:
+    os.chdir("case")
+    file.write("n", np.array(0))
+write("../moving.bp/", "a", 1)
+for value in 2, 3:
+    if os.fork() == 0:
+        write("../moving.bp", "a", value)
+        os._exit(0)
+    assert os.wait()[1] == 0""")
+    assert values_in(site, "moving", 3) == [0, 1, 2, 3]
+
+
+def test_strings_may_have_control_characters(site):
+    dumps = []
+    for choose in lambda: site.use("BP5"), site.use_pool:
+        choose()
+        site.python(r"""
+with adios2.Stream(io, "controls.bp", "w") as file:
+    file.write("phase", "warm\0\0")
+    file.write_attribute("banner", '\x1b[1m"Solver"')
+    file.write_attribute("lines", ["a", "\x07"])""")
+        dumps.append(site.dump("controls.bp"))
+    assert dumps[0] == dumps[1] and "\x1b" in "".join(dumps[1])
+
+
+def test_a_reader_counts_deleted_steps_as_an_append_does(site):
+    site.use_pool()
+    site.python(WRITE + "write('counted.bp', 'w', 0, 1, 2, 3)")
+    site.pool.run("rm", "counted", "--before", 2)
+    assert site.python("""
+with adios2.Stream(io, "counted.bp", "r") as file:
+    print(file.num_steps(), *(file.current_step() for _ in file.steps()))""").stdout == "4 2 3\n"
+
+
+@open_bug("a file that is written begins at step 0, whatever its name")
+def test_a_restart_with_a_file_for_each_step_keeps_the_earlier_files(site):
+    site.use_pool(Name="files", Finish="false")
+    for number in 0, 1:
+        site.python(WRITE + f"write('out{number}.bp', 'w', {number})")
+    expect(values_in(site, "files", 0) == [0, 1], "the first file is superseded")
+
+
+@open_bug("an attribute holds until the next value, and nothing can end it")
+def test_a_disputed_attribute_does_not_keep_its_earlier_value(site):
+    site.use_pool()
+    site.python("""
+from mpi4py import MPI
+adios = adios2.Adios("adios2.xml", MPI.COMM_WORLD)
+io = adios.declare_io("output")
+with adios2.Stream(io, "stale.bp", "w", MPI.COMM_WORLD) as file:
+    for _ in file.steps(2):
+        io.remove_all_attributes()
+        file.write_attribute("now", str(file.current_step() * (1 + MPI.COMM_WORLD.rank)))
+""", ranks=2, check=False)
+    expect(published(site.pool, "stale", 1).attributes.get("now") != "0", "step 1 has step 0's value")
