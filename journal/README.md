@@ -61,6 +61,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Adopting as a new run](adopting-as-a-new-run.md)
 - [Migrating ledgers offline](offline-migration.md)
 - [A folder knows its pool and its store](identities.md)
+- [Histories that look alike](histories-that-look-alike.md)
 - [One pool for a run](run-claims.md). **Superseded** by [one-judge](one-judge.md).
 
 ## Holding and repair
@@ -152,6 +153,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Generating and verifying whole steps](loads-of-whole-steps.md)
 - [A quicker CI](quicker-ci.md)
 - [Tests that went or changed](tests-that-went.md)
+- [Checks that were restored](restored-checks.md)
 
 ## Measurements and reviews
 
