@@ -186,7 +186,7 @@ def test_a_run_that_returns_without_what_was_put_aside_keeps_no_helper(pool, tmp
 
 @pytest.mark.parametrize("since_its_last_step", ["moved", "parked"])
 def test_a_live_run_of_whole_steps_opens_without_the_store(make_site, connect, since_its_last_step):
-    site = make_site(6)
+    site = make_site(6 if since_its_last_step == "moved" else 3)  # So that some of the eight seeds stay.
     write_step(connect(site.file).open("jet", writer=0, writers=1), 0)
     published(site, "jet", 0)
     wait_until(lambda: site.status()["simulations"][0]["published"], what="the ledger to hear of it")

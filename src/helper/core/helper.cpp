@@ -45,7 +45,7 @@ class Helper::Parts {
         intake_(node_, depot_, copier_, users(), signer_, opener_, traffic_),
         commit_desk_(node_, proposer_, signer_, opener_, traffic_),
         front_desk_(node_, opener_),
-        operator_desk_(node_, members_, keeper_),
+        operator_desk_(node_, members_, keeper_, env.store),
         service_check_(node_, env.kv),
         writers_desk_(node_, members_, elders_, looks_, opener_),
         launch_desk_(node_, elders_),

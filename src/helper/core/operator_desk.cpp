@@ -44,10 +44,18 @@ Result<> record_closing(Store& store, const RunId& run, const Epoch& last) {
   });
 }
 
+// Closing is how a store that takes no write gets room. A uid is random, so it counts from any store.
+Result<RunId> name_run(Store& store, Store* unproved, const RunId& name) {
+  Result<RunId> named = identify_run(store, name);
+  if (named) return named;
+  Result<RunId> seen = identify_run(*unproved, name);
+  return seen && seen->uid != RunUid::kUnknown ? seen : named;
+}
+
 }  // namespace
 
-OperatorDesk::OperatorDesk(Node& node, Members& members, Keeper& keeper)
-    : node_(node), members_(members), keeper_(keeper) {
+OperatorDesk::OperatorDesk(Node& node, Members& members, Keeper& keeper, Store& unproved)
+    : node_(node), members_(members), keeper_(keeper), unproved_(unproved) {
   serve(Access::kAnyKey, &OperatorDesk::pool_status);
   serve(Access::kAnyKey, &OperatorDesk::left_runs);
   serve(Access::kAnyKey, &OperatorDesk::run_status);
@@ -169,7 +177,7 @@ Task<Result<RunId>> OperatorDesk::identify(RunId name, Caller caller, Instant de
   if (name.uid != RunUid::kUnknown) co_return name;
   Result<RunId> named = fail(Code::kUnavailable, "the store does not answer");
   while (!named && node_.loop.now() < deadline) {
-    const auto naming = node_.in_store(Lane::kControl, identify_run, name);
+    const auto naming = node_.in_store(Lane::kControl, name_run, &unproved_, name);
     const std::optional<Result<RunId>> found = co_await naming.until(deadline);
     if (found) named = *found;
     if (!named) co_await sleep(node_.loop, kPatience);

@@ -10,7 +10,8 @@ namespace tp {
 
 class OperatorDesk {
  public:
-  OperatorDesk(Node& node, Members& members, Keeper& keeper);
+  // `unproved` is the store even before it is shown to be the pool's, which takes a write.
+  OperatorDesk(Node& node, Members& members, Keeper& keeper, Store& unproved);
 
  private:
   template <class Request>
@@ -35,6 +36,7 @@ class OperatorDesk {
   Node& node_;
   Members& members_;
   Keeper& keeper_;
+  Store& unproved_;
   ViewCheck view_check_{node_};
   Scope scope_;
 };

@@ -55,6 +55,15 @@ Result<> LateStore::remember() const {
       [this](Store* /*opened*/) { return remember_store(folder_, pool_.store, identity_); });
 }
 
+Result<Buffer> LateStore::read(const std::string& key, uint64_t offset, uint64_t size) {
+  if (const Result<Store*> checked = target()) return (*checked)->read(key, offset, size);
+  return open_store(pool_.store, StoreAge::kMustExist).and_then([&](const std::unique_ptr<Store>& store) {
+    return check_folders_store(folder_, pool_.store, *store).and_then([&] {
+      return store->read(key, offset, size);
+    });
+  });
+}
+
 Result<Store*> LateStore::target() const {
   const std::scoped_lock lock(mutex_);
   if (!outcome_) return fail(Code::kUnavailable, "the store has not answered since this helper started");

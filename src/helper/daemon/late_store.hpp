@@ -25,6 +25,8 @@ class LateStore final : public ForwardingStore {
   [[nodiscard]] std::optional<TokenIds> revoked() const;
   // Ties the helper's folder to this store, which must have been opened.
   [[nodiscard]] Result<> remember() const;
+  // This one call also works in a store that takes no write, and so cannot be checked.
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
 
  private:
   void keep_trying(const std::stop_token& stop);
