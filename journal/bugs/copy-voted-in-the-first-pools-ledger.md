@@ -11,7 +11,7 @@ So a send was still SAVED while the copies of the members were starting. It was 
 "Has listed" and not "lists", so that sends go on while etcd is emptied. A helper that has only just joined tries again until two members have heard of it, and counts as a slow one meanwhile.
 `open` still waits for the handover of an epoch with another name, since that is what finds the conflict.
 
-**The copied leases** still led ranks to the first pool's helpers for some seconds. Now a helper that checks a newcomer's store also says if its etcd lacks the newcomer's lease. The newcomer proves with a mark that they have two etcds, and ends the copied leases before it joins. That costs a read of etcd where the fellow's copy lags.
+**The copied leases** still led ranks to the first pool's helpers for some seconds. Now a helper that checks a newcomer's store also says if its etcd lacks the newcomer's lease. The newcomer proves with a mark that they have two etcds, and ends the copied leases before it joins. That costs a read of etcd where the fellow's copy lags. By reading, a rank that asks the newcomer for the view in the moment before that still gets the copied one.
 
 **Tests.** Three in `tests/cli/test_pool_identity.py` hold the window open: by pausing the copy's etcd, by hanging its members' start, and with a backup. Each got SAVED before its fix.
 A fourth is for the leases. It puts the first pool's leased keys back in the copy's etcd with no lease, so the window stays open however slowly the copy starts.
