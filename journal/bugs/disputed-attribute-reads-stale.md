@@ -1,9 +1,8 @@
-# A disputed attribute keeps its earlier value
+# A disputed attribute reads as the step before had it
 
-**Found by** a tester of the connectors.
+**Found** by a tester of the ADIOS2 engine. Ranks gave an attribute that differed by rounding, and readers got 0.1 for 0.3. Only the writers are told.
 
-**How it shows.** If writers disagree on an attribute's new value, every reader gets the one from an earlier step. The writers get an error.
+**Cause.** A disputed attribute changes nothing, and attributes last.
 
-**Cause.** The assembler drops the disputed change, and an attribute holds until the next one.
-
-**Not fixed.** It needs a stored entry that ends an attribute, which the format lacks. That has not been tried. `test_a_disputed_attribute_does_not_keep_its_earlier_value` is expected to fail.
+**Not fixed.** A file of attributes cannot take one away, so that needs a new format. Readers would also have to refuse a field whose `scale_factor` has gone, or they would give other wrong values.
+`test_a_disputed_attribute_does_not_read_as_the_step_before_had_it` is expected to fail.

@@ -4,7 +4,7 @@
 
 **Cause.** [The fix for dropped attributes](repeated-attribute-was-dropped.md) put every value into every record.
 
-**Fix.** A writer sends a value of 256 bytes or more once. Later steps have its digest, and the index of the step that had it. The assembler finds disputes by digest, and takes the value from the run's attributes at that index, which outlast deletion. If the value was disputed there, the run lacks it. The step is then reported too, and a writer that hears of the dispute sends the value again.
+**Fix.** A writer sends a value of 256 bytes or more until a step with it is saved. Later steps have its digest, and the index of the step that had it. The assembler finds disputes by digest, and takes the value from the run's attributes at that index, which outlast deletion. A tester of the fix found that a value which was disputed there stayed lost, so that is now read from the step's packs. If they have been deleted, the step is reported too. A writer that hears of a dispute sends the value again.
 
 **Test.** `test_a_long_attribute_is_stored_once_however_often_it_is_given` and `test_a_dispute_over_a_repeated_long_attribute_is_reported`.
 

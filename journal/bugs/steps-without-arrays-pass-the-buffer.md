@@ -6,6 +6,6 @@
 
 **Fix.** Once a writer has ended 4 MiB of steps that asked for none, beginning the next waits for room. To wait at every beginning would hang programs that give a timeout only to `put`.
 
-**Test.** `test_steps_that_have_only_attributes_are_held_to_the_buffer`. Its attribute now changes from step to step, since [a repeated one](repeated-attributes-filled-the-store.md) takes no room.
+**Test.** `test_steps_that_have_only_attributes_are_held_to_the_buffer`.
 
 **Cost.** Beginning such a step can wait, and time out.

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 import tidepool
-from support.processes import wait_until
 from support.writing import published
 
 MARKED = {"attributes": {"missing_value": -999.9}}
@@ -117,6 +116,7 @@ def test_a_long_attribute_is_stored_once_however_often_it_is_given(shared_pool):
         for number, pair in enumerate(given):
             for sim, attributes in zip(sims, pair):
                 sim.step(number, attributes=attributes).submit()
+                sim.flush()
     read = [decks.index(published(shared_pool, "decks", number).attributes) for number in range(12)]
     assert read == [0] * 9 + [1, 0, 1]
     assert sum(file.stat().st_size for file in (shared_pool.store / "decks").rglob("*.pack")) < 800_000
@@ -130,21 +130,41 @@ def test_a_dispute_over_a_repeated_long_attribute_is_reported(shared_pool):
                 for number in range(3):
                     deck = {"deck": str(writer) * 1000} if number in (writer, 2) else None
                     sim.step(number, attributes=deck).submit()
+                    sim.flush()
 
 
-def test_a_disputed_long_attribute_is_sent_again_once_its_writer_has_heard(shared_pool):
-    def is_told():
-        try:
-            return sims[0].flush()
-        except tidepool.InvalidBlock as error:
-            return "repeats a value that was disputed" in str(error)
+def test_a_long_attribute_outlasts_a_dispute(shared_pool):
+    with pytest.raises(tidepool.InvalidBlock, match="in step 0 [^.]*disagree[^.]*$"):
+        with tidepool.connect(shared_pool.file) as client:
+            sims = [client.open("settled", writer=writer, writers=2) for writer in (0, 1)]
+            for number in 0, 1:
+                sims[0].step(number, attributes={"deck": "a" * 1000}).submit()
+                sims[0].flush()
+            sims[1].step(0, attributes={"deck": "b" * 1000}).submit()
+            sims[1].step(1).submit()
+    assert published(shared_pool, "settled", 1).attributes == {"deck": "a" * 1000}
 
-    with tidepool.connect(shared_pool.file) as client:
-        sims = [client.open("settled", writer=writer, writers=2) for writer in (0, 1)]
-        for writer, number, letter in (0, 0, "a"), (0, 1, "a"), (1, 0, "b"):
-            sims[writer].step(number, attributes={"deck": letter * 1000}).submit()
-        sims[1].step(1).submit()
-        wait_until(is_told, what="the dispute to be reported")
-        sims[0].step(2, attributes={"deck": "a" * 1000}).submit()
-        sims[1].step(2).submit()
-    assert published(shared_pool, "settled", 2).attributes == {"deck": "a" * 1000}
+
+def test_a_moved_step_keeps_its_long_attribute(shared_pool):
+    with tidepool.connect(shared_pool.file) as first, tidepool.connect(shared_pool.file) as second:
+        overtaken, rival = (client.open("moved", writer=0, writers=1) for client in (first, second))
+        for sim, letters in (rival, {0: "x", 1: "y", 2: "z"}), (overtaken, {1: "y", 3: "y"}):
+            for number, letter in letters.items():
+                sim.step(number, attributes={"deck": letter * 300}).submit()
+            sim.flush()
+    assert published(shared_pool, "moved", 3).attributes == {"deck": "y" * 300}
+
+
+class Stale(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Stale, reason="a file of attributes cannot take one away")
+def test_a_disputed_attribute_does_not_read_as_the_step_before_had_it(shared_pool):
+    with pytest.raises(tidepool.InvalidBlock, match="disagree"), tidepool.connect(shared_pool.file) as client:
+        for writer in 0, 1:
+            sim = client.open("stale", writer=writer, writers=2)
+            for number in 0, 1:
+                sim.step(number, attributes={"t": number * (1 + writer)}).submit()
+    if published(shared_pool, "stale", 1).attributes.get("t") == 0:
+        raise Stale

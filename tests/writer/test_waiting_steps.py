@@ -51,7 +51,7 @@ def test_steps_that_have_only_attributes_are_held_to_the_buffer(make_pool, conne
     sim = connect(pool.file, buffer_bytes=32 * MIB, wait_timeout=1).open("jet", writer=0, writers=1)
     with paused(pool), pytest.raises(tidepool.Timeout, match="the buffer is full"):
         for number in range(most):
-            sim.step(number, attributes={"deck": str(number) + "x" * size}).submit()
+            sim.step(number, attributes={"deck": "x" * size}).submit()
 
 
 def test_a_writer_may_finish_with_a_step_that_its_worker_wrote(shared_pool):

@@ -2,6 +2,7 @@
 
 #include "common/base/fork_lock.hpp"
 #include "common/format/layout.hpp"
+#include "common/store/packed_parts.hpp"
 #include "common/store/results.hpp"
 #include "common/store/step_numbers.hpp"
 
@@ -22,6 +23,44 @@ StepAttributes flatten_layers(const AttributeHistory::Layers& layers) {
   StepAttributes all;
   for (const auto& [step, layer] : layers) lay_over(all, layer->attributes);
   return all;
+}
+
+// Moves those of `wanted` that `source` has to `values`.
+void take_wanted(const StepAttributes& source, RepeatedAttributes& wanted, StepAttributes& values) {
+  for (const auto& [owner, attributes] : source) {
+    for (const auto& [name, value] : attributes) {
+      const auto one = wanted.find({owner, name});
+      if (one == wanted.end() || one->second.digest != digest_of_attribute(value)) continue;
+      values[owner][name] = value;
+      wanted.erase(one);
+    }
+  }
+}
+
+Result<PartSum> read_attributes_of_pack(Store& store, const std::string& key) {
+  return read_pack_index(store, key).and_then([&](const std::vector<PackEntry>& entries) {
+    std::vector<const PackEntry*> parts;
+    for (const PackEntry& entry : entries) {
+      if (entry.header.part) parts.push_back(&entry);
+    }
+    return parts.empty() ? PartSum() : read_part_sum(store, key, parts, {.until = ""});
+  });
+}
+
+// A value that was disputed is only in the step's packs.
+Result<> take_wanted_from_packs(Store& store, const RunId& run, StepIndex step, RepeatedAttributes& wanted,
+                                StepAttributes& values) {
+  if (wanted.empty()) return {};
+  const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(run, step));
+  if (!files) return fail(files.error());
+  for (const StoreEntry& file : *files) {
+    if (wanted.empty() || !file.name.ends_with(".pack")) continue;
+    const Result<PartSum> sum = read_attributes_of_pack(store, layout::step_file(run, step, file.name));
+    if (!sum && !is_damage(sum.error())) return fail(sum.error());
+    if (!sum) continue;
+    for (const GivenAttributes& given : sum->attributes) take_wanted(given.attributes, wanted, values);
+  }
+  return {};
 }
 
 }  // namespace
@@ -77,15 +116,12 @@ Result<StepAttributes> recall_attributes(Store& store, const RunId& run, StepInd
   }
   AttributeHistory history(store, run);
   StepAttributes values;
-  for (const auto& [step, wanted] : by_step) {
+  for (auto& [step, wanted] : by_step) {
     const Result<AttributeHistory::Stack> stack = history.stack_at(step);
     if (!stack) return fail(stack.error());
-    StepAttributes held = flatten_layers(stack->layers);
-    for (const auto& [name, attribute] : wanted) {
-      Attribute& value = held[name.first][name.second];
-      if (digest_of_attribute(value) == attribute.digest && value != Attribute())
-        values[name.first][name.second] = std::move(value);
-    }
+    take_wanted(flatten_layers(stack->layers), wanted, values);
+    if (const Result<> read = take_wanted_from_packs(store, run, step, wanted, values); !read)
+      return fail(read.error());
   }
   return values;
 }

@@ -39,7 +39,7 @@ void add_recalled(StepDraft& draft, StepAttributes values) {
       continue;
     }
     draft.add_remark(fmt::format(
-        "attribute '{}'{} repeats a value that was disputed or is lost, so the step is published without it",
+        "attribute '{}'{} repeats a value that the store no longer has, so the step is published without it",
         name, owner.empty() ? "" : " of '" + owner + "'"));
   }
 }

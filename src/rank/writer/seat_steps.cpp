@@ -23,7 +23,6 @@ void SeatSteps::learn(const SeatPlace& place) {
   if (in_hand_) return;
   is_overtaken_ = false;
   if (place.next <= next_) return;
-  sent_.forget(0);  // Its steps may have had other indexes.
   next_ = place.next;
   last_ = place.last;
 }
@@ -119,7 +118,6 @@ void SeatSteps::queue(const AttemptRef& attempt, pid_t thread) {
 void SeatSteps::pass(const StepAttempt& attempt) {
   marks_.note(attempt.index, attempt.marks);
   if (attempt.index == next_) {
-    sent_.note(attempt.long_attributes);
     ++next_;
     last_ = attempt.number;
   }
@@ -160,19 +158,14 @@ bool SeatSteps::move_on(const StepAttempt& first, const SeatPlace& place) {
   for (auto item = unsaved_.find(first.serial); item != unsaved_.end(); ++item) {
     StepAttempt& attempt = *item->second;
     if (attempt.is_settled()) continue;
-    // A later step may name the index of one that has long attributes.
-    if (attempt.is_pinned || attempt.is_resend || attempt.index != first.index + row.size() ||
-        (!row.empty() && !row.back()->long_attributes.empty()))
-      return false;
+    if (attempt.is_pinned || attempt.is_resend || attempt.index != first.index + row.size()) return false;
     row.push_back(&attempt);
   }
   if (place.next <= first.index || next_ + (in_hand_ ? 1 : 0) != first.index + row.size()) return false;
-  sent_.forget(first.index);
   std::tie(next_, last_) = std::tie(place.next, place.last);
   for (StepAttempt* attempt : row) {
     attempt->index = next_;
     attempt->number_before = last_;
-    attempt->long_attributes.clear();
     if (attempt->ending) address(*attempt, *attempt->ending);
     if (!attempt->ending_ticket) continue;
     backlog_.move(*attempt->ending_ticket, attempt->index, std::bind_front(address, std::cref(*attempt)));
@@ -200,6 +193,7 @@ void SeatSteps::ended(const AttemptRef& attempt, const Result<SendReport>& answe
 
 void SeatSteps::save(const AttemptRef& attempt, const SendReport& report) {
   is_overtaken_ |= report.is_elsewhere;
+  if (!report.is_elsewhere && !attempt->is_resend) sent_.note(attempt->index, attempt->long_attributes);
   attempt->state = AttemptState::kSaved;
   pass(*attempt);
   unsaved_.erase(attempt->serial);
@@ -216,7 +210,6 @@ void SeatSteps::give_up(const AttemptRef& attempt, const Error& why) {
     if (!later->is_settled() && later->index >= attempt->index) drop(*later, follows);
   }
   marks_.forget_from(attempt->index);
-  sent_.forget(attempt->index);
   next_ = attempt->index;
   last_ = attempt->number_before;
 }

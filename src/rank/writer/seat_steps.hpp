@@ -68,7 +68,7 @@ class SeatSteps {
   void learn(const SeatPlace& place);
 
   // The step is published without something that its writers disagree on.
-  void note_dispute(StepIndex step) { sent_.forget(step, step + 1); }
+  void note_dispute(StepIndex step) { sent_.forget(step); }
 
   // Only arrays ask for room in the buffer, so a long row of steps without any must do so too.
   [[nodiscard]] bool must_ask_for_room() const { return unasked_bytes_ > kMaxAttributeBytes; }

@@ -28,14 +28,13 @@ class SentAttributes {
     }
     return sorted;
   }
-  // For a new step that is saved, or that no later one can be saved without.
-  void note(const RepeatedAttributes& fresh) {
-    for (const auto& [name, attribute] : fresh) sent_[name] = attribute;
+  // For a step that is saved. Until then its index may change.
+  void note(StepIndex step, const RepeatedAttributes& fresh) {
+    for (const auto& [name, attribute] : fresh) sent_[name] = {attribute.digest, step};
   }
-  // For steps that the run may lack them of.
-  void forget(StepIndex from, StepIndex end = kMaxSteps) {
-    std::erase_if(sent_,
-                  [&](const auto& item) { return item.second.sent >= from && item.second.sent < end; });
+  // For a step whose values may go when it is deleted.
+  void forget(StepIndex step) {
+    std::erase_if(sent_, [&](const auto& item) { return item.second.sent == step; });
   }
 
  private:
