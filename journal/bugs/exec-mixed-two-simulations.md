@@ -7,7 +7,7 @@
 **Cause.** A seat was contested only by another program of the same rank, and rank 1's was free.
 
 **Fix.** In a rank, the library leaves an empty file open as it loads, named for the process and the program. The next program of that process counts such files, and gives the count with its seat.
-Once a roster has two counts, nobody else gets a seat. A variable would not do: `execve` may drop it, and `setenv` is unsafe beside threads. Refusing every program that has a forerunner would break those that `exec` themselves.
+Once the first programs of two seats differ in it, nobody else gets a seat. At first a seat's refused second program counted too, which a tester found to shut out slower ranks. A variable would not do: `execve` may drop it, and `setenv` is unsafe beside threads. Refusing every program that has a forerunner would break those that `exec` themselves.
 
 A first program that never loads the library in that rank cannot be told from a wrapper.
 

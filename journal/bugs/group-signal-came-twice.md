@@ -6,7 +6,7 @@ A signal does not say how it was addressed. Giving the job a group of its own wo
 So an idle `cat` stands in the group with all signals blocked, and a signal that is pending there is not passed on, unless the job has left the group. It is no fork of `tidepool`, which a kill by name would reach too.
 
 A sender that signals `tidepool run` first and the others afterwards, as Slurm, systemd and `timeout` do, still reached the job twice. The command now gives the `cat` half a second to get the signal.
-It leaves its own pending meanwhile, so that a second one to the group merges with it.
+It holds its own in their order meanwhile. At first it left them pending, which a tester found to merge and reorder them.
 
 **Cost.** A signal for `tidepool run` alone reaches the job half a second late.
 

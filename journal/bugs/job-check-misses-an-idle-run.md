@@ -10,4 +10,5 @@
 
 **Test.** `test_a_job_fails_for_unsent_steps_of_a_run_that_has_gone_idle`.
 
-**Cost.** The end of a job costs a few reads of the store for each simulation's name in it, eight at a time. It has not been timed on a large store.
+**Cost.** A few reads for each simulation's name. Done for every job, that took a tester 25 s with 1,000 names, so it is done only if no other way has found a run.
+An idle run with no unpublished block is therefore still missed if the job has another run that is found.

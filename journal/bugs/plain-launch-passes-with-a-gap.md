@@ -12,9 +12,7 @@
 | A rank never opens the run | It is slow, and opens it later. Until then it does not even know the pool |
 | A rank is killed, or calls `_exit` | It is paused or cut off |
 
-**Forked workers are fixed.** A rank that opened the run only in its workers did not know it, and so never gave up its seat. They now leave the pool's path and the declaration in memory that the rank has mapped as the library loaded.
-It has no lock and no descriptor, since a worker may be killed or close its files. A spawned worker does not inherit it, so that case is left.
+**A fix for workers failed.** Forked workers left the run's declaration in shared memory, and the rank gave up its seat as it exited. That failed the faulty job.
+But a tester's correct job got 120 too, since a worker that was forked twice outlives its rank unseen. So did a job whose workers had handled an error. A false error is worse than a missing one, so it was undone.
 
-**Cost.** 8 MiB of address space in each rank, of which one page is used.
-
-**Tests.** `test_and_so_is_that_of_a_rank_that_has_gone[worker]`. `test_a_plain_launch_fails_for_a_block_that_is_never_sent` is expected to fail.
+**Test.** `test_a_plain_launch_fails_for_a_block_that_is_never_sent` is expected to fail.

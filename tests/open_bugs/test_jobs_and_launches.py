@@ -6,6 +6,7 @@ import tidepool
 from open_bugs.expecting import expect, open_bug
 from support.processes import wait_until
 from writer.ranks import PRELUDE, command, judged_job, run, slow_rank, under_mpich, under_srun
+from writer.test_ways_out import program
 
 ONE_WRITER = """
 pool = tidepool.connect(sys.argv[1])
@@ -44,6 +45,7 @@ UNSENT = {
     "stride": "start(run='r'); put([0, 2, 4][rank::2])",
     "absent": "rank or (start(2), put([0], 0))",
     "vanished": "start(2); rank and os._exit(0); put([0], 0)",
+    "forked": program("worker", "put(range(2 - rank), rank)"),
     "spawned": f"""import multiprocessing
 text = {PRELUDE + "start(2); put(range(2 - rank), rank); pool.close()"!r}
 worker = multiprocessing.get_context("spawn").Process(target=exec, args=(text, {{}}))

@@ -80,6 +80,14 @@ TEST(Roster, OneThatWorkersHaveFilledStillKeepsProgramsApart) {
   EXPECT_THAT(roster.roll({rival}).contested, testing::ElementsAre(1));
 }
 
+TEST(Roster, ASeatsSecondProgramDoesNotShutOutTheSlowerRanksOfTheFirst) {
+  std::vector<Visit> visits{kFirst, arrival(4, 0, 11), kSecond};
+  for (Visit& visit : visits) {
+    if (visit.seat) visit.seat->forerunners = visit.writer == 4 ? 1 : 0;
+  }
+  EXPECT_THAT(roster_of(visits).roll(visits).contested, testing::ElementsAre(0));
+}
+
 TEST(Roster, TheLatestRemarksOutlastMergingAndIdling) {
   const Visit latest{.remark = StepRemark{5, "two times"}};
   const Roster merged = roster_of({latest, {.remark = StepRemark{3, "two cycles"}}, latest});

@@ -6,6 +6,7 @@ import pytest
 
 import tidepool
 from faults.rig.network import namespaces_unavailable
+from open_bugs.expecting import expect, open_bug
 from support.build import TIDEPOOL
 from support.cluster import Cluster
 from writer.ranks import assert_quiet, command, judged_job as job
@@ -37,16 +38,26 @@ def test_a_job_fails_for_a_missing_block_of_a_simulation_on_another_machine(shar
                     RANK=0, TMPDIR=tmp_path))
 
 
-def test_a_job_fails_for_unsent_steps_of_a_run_that_has_gone_idle(make_pool, elsewhere, tmp_path):
-    pool = make_pool(3, "--idle-time", 2)
+def idle_job(pool, elsewhere, tmp_path, *others):
     rank = f"""start(); put([0]); sim.finish(3); pool.close()
 import json, subprocess
 status = [{str(TIDEPOOL)!r}, "status", sys.argv[1], "--json"]
 while any(each["ledger"] for each in json.loads(subprocess.check_output(status))["simulations"]):
     time.sleep(0.2)
 time.sleep(5)"""
-    assert_loss(job(command(pool, "idle", rank, elsewhere), options=["--pool", pool.file],
-                    RANK=0, TMPDIR=tmp_path))
+    return job(*others, command(pool, "idle", rank, elsewhere), options=["--pool", pool.file], RANK=0,
+               TMPDIR=tmp_path)
+
+
+def test_a_job_fails_for_unsent_steps_of_a_run_that_has_gone_idle(make_pool, elsewhere, tmp_path):
+    assert_loss(idle_job(make_pool(3, "--idle-time", 2), elsewhere, tmp_path))
+
+
+@open_bug("the whole store is searched only if no run has been found")
+def test_also_beside_a_run_that_it_finds(make_pool, elsewhere, tmp_path):
+    pool = make_pool(3, "--idle-time", 2)
+    done = idle_job(pool, elsewhere, tmp_path, command(pool, "found", "start(); put([0])"))
+    expect(done.returncode != 0, "the job passed")
 
 
 def test_and_for_those_of_a_run_that_it_has_closed(shared_pool):

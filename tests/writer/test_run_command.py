@@ -255,6 +255,27 @@ def test_so_does_one_for_only_the_command_and_the_job():
     expect(heard_again(lambda _, children: children[:1]) == "", "it came twice")
 
 
+def test_signals_in_quick_succession_all_arrive():
+    with subprocess.Popen([*judged(), sys.executable, "-c", LISTENER], stdout=subprocess.PIPE,
+                          text=True) as running:
+        running.stdout.readline()
+        for sent in signal.SIGUSR1, signal.SIGINT, signal.SIGUSR2:
+            running.send_signal(sent)
+            time.sleep(0.1)
+        assert sorted(running.stdout.read().split()) == ["SIGINT", "SIGUSR1"]
+
+
+def test_open_mpi_may_be_given_a_list_of_variables():
+    listing = [*OPEN_MPI, "--mca", "mca_base_env_list", "A=1", "-n", 1, "printenv", "A"]
+    assert job(*judged(listing)).stdout == "1\n"
+
+
+@open_bug("Open MPI 4 takes only one list")
+def test_also_by_a_script(tmp_path):
+    (tmp_path / "job").write_text(shlex.join(OPEN_MPI) + " --mca mca_base_env_list A=1 -n 1 printenv A")
+    expect(job(*judged(), "sh", tmp_path / "job").stdout == "1\n", "mpirun has failed")
+
+
 def is_pending(pid, sent):
     return int(Path(f"/proc/{pid}/status").read_text().split("ShdPnd:")[1].split()[0], 16) >> sent - 1 & 1
 

@@ -45,7 +45,7 @@ def test_a_process_s_last_block_is_missed(shared_pool, way):
     assert_quiet(run(shared_pool, f"whole {way}", program(way, "put([0, 1], 0); put([0, 1], 1)")))
 
 
-@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("way", [way for way in WAYS if way != "worker"])  # That is in open_bugs.
 def test_and_so_is_that_of_a_rank_that_has_gone(shared_pool, way):
     text = program(way, "put(range(2 - rank), rank)")
     assert_passes(run(shared_pool, f"launch {way}", text, **under_srun(1, 2)))

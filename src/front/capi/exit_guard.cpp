@@ -7,7 +7,6 @@
 #include "front/capi/boundary.hpp"
 #include "rank/writer/exit_check.hpp"
 #include "rank/writer/notice.hpp"
-#include "rank/writer/workers_runs.hpp"
 
 namespace tp::capi {
 namespace {
@@ -103,7 +102,6 @@ class ExitGuard {
   [[nodiscard]] bool is_failing() const { return failing_ || overruled_; }
   void unload() {
     unloaded_ = true;
-    if (!has_news_ && has_workers_runs()) return arm();  // Only a handler learns the status.
     judge();
     if (loser_ == getpid()) add_handler();  // It runs once the other libraries have flushed their files.
   }

@@ -5,7 +5,6 @@
 #include "front/capi/calls.hpp"
 #include "rank/writer/exit_check.hpp"
 #include "rank/writer/main_thread.hpp"
-#include "rank/writer/workers_runs.hpp"
 
 namespace tp::capi {
 namespace {
@@ -15,10 +14,7 @@ namespace {
   prepare_exit_guard();
   (void)process_token();
   (void)random_key();
-  if (Surroundings().may_be_a_rank()) {
-    bequeath_lineage();
-    expect_workers();
-  }
+  if (Surroundings().may_be_a_rank()) bequeath_lineage();
   watch_main_thread();
 }
 

@@ -47,7 +47,11 @@ Result<> add_runs_named(const std::string& run, const std::string& path, std::se
   AdminClient client(*pool);
   Result<PoolStatus> status = client.pool_status();
   if (!status) return fail(status.error());
-  const Result<LeftRuns> unlisted = client.add_left_runs(status->runs, "", run);
+  Result<LeftRuns> unlisted = client.add_left_runs(status->runs, "");
+  // A search of the whole store is the last resort.
+  const auto has_name = [&](const RunSummary& each) { return each.id.run == run; };
+  if (unlisted && runs.empty() && std::ranges::none_of(status->runs, has_name))
+    unlisted = client.add_left_runs(status->runs, "", run);
   for (const RunSummary& each : status->runs) {
     const auto is_same = [&](const OpenedRun& noted) { return noted.run == each.id; };
     if (each.id.run == run && !is_name_of_windows(each.id.name) && std::ranges::none_of(runs, is_same))
@@ -140,7 +144,8 @@ Result<int> run_job(const Options& options) {
   }
   const std::string notes = make_folder_for_notes();
   const std::string run = fresh_run({});
-  for (const auto& [name, value] : job_variables(run, notes, {})) setenv(name.c_str(), value.c_str(), 1);
+  for (const auto& [name, value] : job_variables(run, notes, {}, options.command))
+    setenv(name.c_str(), value.c_str(), 1);
   const int status = status_of(options.command);
   const std::vector<OpenedRun> noted = read_opened_runs(notes);
   std::error_code ignored;

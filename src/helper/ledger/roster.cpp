@@ -22,6 +22,14 @@ bool Roster::has_claim(const Seat& seat) const {
   return claims != claims_.end() && claims->second.contains(seat.holder);
 }
 
+// A seat's later programs are refused for the seat alone, and so do not count.
+void Roster::note_forerunners(uint32_t seat, uint32_t count) {
+  const auto [least, is_new] = least_forerunners_.try_emplace(seat, count);
+  if (!is_new && --forerunners_[least->second] == 0) forerunners_.erase(least->second);
+  least->second = std::min(least->second, count);
+  ++forerunners_[least->second];
+}
+
 bool Roster::note(Visit visit) {
   if (visit.remark) {
     if (remarks_.size() == kMostRemarks && *visit.remark < *remarks_.begin()) return false;
@@ -44,7 +52,7 @@ bool Roster::note(Visit visit) {
   if (visit.seat) {
     seats_ = std::max(seats_, visit.seat->count);
     claims_[visit.seat->number].insert(visit.seat->holder);
-    if (visit.seat->forerunners) forerunners_.insert(*visit.seat->forerunners);
+    if (visit.seat->forerunners) note_forerunners(visit.seat->number, *visit.seat->forerunners);
   }
   return is_news;
 }

@@ -23,6 +23,7 @@ class Roster {
 
  private:
   void count(const Visit& visit, int times);
+  void note_forerunners(uint32_t seat, uint32_t count);
   [[nodiscard]] bool has_claim(const Seat& seat) const;
 
   std::map<uint64_t, Visit> writers_;
@@ -30,9 +31,10 @@ class Roster {
   uint64_t present_ = 0;
   uint64_t visits_ = 0;
   uint32_t seats_ = 0;
-  std::map<uint32_t, std::set<uint64_t>> claims_;  // All who have asked for each seat.
-  std::map<uint32_t, int> done_;                   // How many visits say so of each seat.
-  std::set<uint32_t> forerunners_;                 // As the seats count them.
+  std::map<uint32_t, std::set<uint64_t>> claims_;   // All who have asked for each seat.
+  std::map<uint32_t, int> done_;                    // How many visits say so of each seat.
+  std::map<uint32_t, uint32_t> least_forerunners_;  // By seat.
+  std::map<uint32_t, int> forerunners_;             // How many seats have each such number.
 };
 
 // What an idle run keeps of its visits. Nobody has it open.

@@ -236,7 +236,8 @@ Result<PoolStatus> AdminClient::pool_status() {
 Result<LeftRuns> AdminClient::add_left_runs(std::vector<RunSummary>& runs, const std::string& name,
                                             const std::string& run) {
   std::erase_if(runs, [&](const RunSummary& each) { return !name.empty() && each.id.name != name; });
-  Result<LeftRuns> left = std::move(ask_all<ListLeftRuns>({ListLeftRuns{name, run}}, {500ms, 2s}).front());
+  Result<LeftRuns> left =
+      std::move(ask_all<ListLeftRuns>({ListLeftRuns{name, run}}, {run.empty() ? 500ms : 3000ms, 2s}).front());
   if (!left) return fail(left.error());
   std::ranges::move(left->runs, std::back_inserter(runs));
   std::ranges::stable_sort(runs, {}, &RunSummary::id);

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <fstream>
 #include <iterator>
@@ -42,13 +43,20 @@ bool is_submitted(const std::string& commands_batch, const Surroundings& surroun
 
 // Has Open MPI give its ranks behind ssh all that given_run() goes by, with the values that mpirun has.
 // `mca_base_env_list` would do, but cannot be combined with -x.
-void add_forwarding(std::map<std::string, std::string>& variables, const Surroundings& surroundings) {
+void add_forwarding(std::map<std::string, std::string>& variables, const Surroundings& surroundings,
+                    const std::vector<std::string>& command) {
   constexpr const char* kOfVersion4 = "OMPI_MCA_mca_base_env_list_internal";
   constexpr const char* kOfVersion5 = "PMIX_MCA_pmdl_ompi_include_envars";
   const bool is_under_lsf = surroundings.has_any({"LSB_JOBID"});
   if (!is_under_lsf) variables[kQueueVariable] = "";  // Version 4 warns of a variable that is not set.
-  variables[kOfVersion4] =
+  const std::string list =
       fmt::format("{};{};{}", kBatchVariable, is_under_lsf ? "LSB_JOBID" : kQueueVariable, kRunVariable);
+  // It cannot be combined with a list or a file of the user's.
+  const auto gives_list = [](const std::string& word) {
+    return word.find("mca_base_env_list") != std::string::npos || word.ends_with("-tune");
+  };
+  if (!surroundings.has_any({"OMPI_MCA_mca_base_env_list"}) && std::ranges::none_of(command, gives_list))
+    variables[kOfVersion4] = list;
   variables[kOfVersion5] = fmt::format("{},{},{},LSB_JOBID", surroundings.text(kOfVersion5, "OMPI_*,OPAL_*"),
                                        kBatchVariable, kRunVariable);
 }
@@ -56,13 +64,14 @@ void add_forwarding(std::map<std::string, std::string>& variables, const Surroun
 }  // namespace
 
 std::map<std::string, std::string> job_variables(const std::string& run, const std::filesystem::path& notes,
-                                                 const Surroundings& surroundings) {
+                                                 const Surroundings& surroundings,
+                                                 const std::vector<std::string>& command) {
   const std::string mark = surroundings.text(kBatchVariable);
   std::map<std::string, std::string> variables{{kRunVariable, run},
                                                {kJobVariable, run + '@' + batch_job(surroundings)},
                                                {kNotesVariable, notes},
                                                {kBatchVariable, mark == "BATCH" ? "" : mark}};
-  add_forwarding(variables, surroundings);
+  add_forwarding(variables, surroundings, command);
   return variables;
 }
 

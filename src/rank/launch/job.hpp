@@ -14,7 +14,8 @@ constexpr const char* kRunVariable = "TIDEPOOL_RUN";
 
 // For the job's launcher. `notes` is an empty folder.
 std::map<std::string, std::string> job_variables(const std::string& run, const std::filesystem::path& notes,
-                                                 const Surroundings& surroundings);
+                                                 const Surroundings& surroundings,
+                                                 const std::vector<std::string>& command = {});
 
 struct GivenRun {
   std::string run;         // Empty if the variables name none.

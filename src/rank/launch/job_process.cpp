@@ -10,8 +10,8 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <deque>
 #include <fstream>
-#include <thread>
 #include <utility>
 
 #include "common/env/loop.hpp"
@@ -21,7 +21,7 @@ namespace {
 
 // For a sender that signals a job's processes one by one, as Slurm, systemd and `timeout` do.
 constexpr Duration kRoundTime = 500ms;
-constexpr Duration kLookPeriod = 5ms;
+constexpr int kLookPeriodMs = 5;
 constexpr std::array kAwaited{SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIGXCPU, SIGCHLD};
 
 // It has these signals blocked.
@@ -58,12 +58,10 @@ class Bystander {
     for (const int end : pipe_) close(end);
   }
 
-  // True once for each time that the group has had it. It waits for the sender to end its round.
-  bool gets(int signal) {
+  // True once for each time that the group has had it.
+  bool got(int signal) {
     const uint64_t bit = uint64_t{1} << (signal - 1);
-    const Instant limit = std::chrono::steady_clock::now() + kRoundTime;
-    while (((pending_ | pending_in(pid_)) & bit) == 0 && std::chrono::steady_clock::now() < limit)
-      std::this_thread::sleep_for(kLookPeriod);
+    if (((pending_ | pending_in(pid_)) & bit) == 0) return false;
     dismiss(std::exchange(pid_, start()));  // Only its end clears what is pending.
     return (std::exchange(pending_, pending_ & ~bit) & bit) != 0;
   }
@@ -97,16 +95,44 @@ class Bystander {
   uint64_t pending_ = 0;
 };
 
-// It stays pending meanwhile, so that a second one of the same round merges with it.
-void take_pending(int signal, pid_t job, Bystander& bystander) {
-  sigset_t signals;
-  if (sigpending(&signals) != 0 || sigismember(&signals, signal) != 1) return;
-  const bool is_passed_on = signal != SIGCHLD && (!bystander.gets(signal) || getpgid(job) != getpgrp());
-  sigemptyset(&signals);
-  sigaddset(&signals, signal);
-  sigwaitinfo(&signals, nullptr);
-  if (is_passed_on) kill(job, signal);
-}
+// Passes signals on in their order, once their sender has had the time to reach the whole group.
+class Relay {
+ public:
+  [[nodiscard]] bool is_idle() const { return held_.empty(); }
+
+  void work(pid_t job) {
+    for (const int each : kAwaited) take(each, job);
+    for (; !held_.empty() && held_.front().due <= std::chrono::steady_clock::now(); held_.pop_front())
+      kill(job, held_.front().signal);
+  }
+
+ private:
+  struct Held {
+    int signal = 0;
+    Instant due;
+  };
+
+  void take(int signal, pid_t job) {
+    const auto is_same = [&](const Held& held) { return held.signal == signal; };
+    sigset_t signals;
+    sigpending(&signals);
+    if (sigismember(&signals, signal) != 1 && std::ranges::none_of(held_, is_same)) return;
+    const bool is_for_all = signal != SIGCHLD && bystander_.got(signal);
+    sigemptyset(&signals);
+    sigaddset(&signals, signal);
+    const timespec at_once{};
+    const bool is_new = sigtimedwait(&signals, nullptr, &at_once) == signal;
+    if (is_for_all) {
+      std::erase_if(held_, is_same);
+      if (getpgid(job) != getpgrp()) kill(job, signal);
+    } else if (is_new && signal != SIGCHLD) {
+      held_.push_back({signal, std::chrono::steady_clock::now() + kRoundTime});
+    }
+  }
+
+  Bystander bystander_;
+  std::deque<Held> held_;
+};
 
 }  // namespace
 
@@ -124,11 +150,11 @@ tl::expected<int, std::error_code> run_to_end(std::vector<std::string> command) 
     command.insert(command.begin(), {"/bin/sh", "-c", R"(exec "$@")", "tidepool run"});
     child = start_in_group(command, before);
   }
-  Bystander bystander;  // After the job, so that it has had no signal which the job has missed.
+  Relay relay;  // After the job, so that its bystander has had no signal which the job has missed.
   int status = 0;
   while (child && waitpid(*child, &status, WNOHANG) == 0) {
-    poll(&arrivals, 1, -1);
-    for (const int each : kAwaited) take_pending(each, *child, bystander);
+    poll(&arrivals, 1, relay.is_idle() ? -1 : kLookPeriodMs);
+    relay.work(*child);
   }
   close(arrivals.fd);
   pthread_sigmask(SIG_SETMASK, &before, nullptr);

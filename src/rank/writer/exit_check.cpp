@@ -1,6 +1,5 @@
 #include "rank/writer/exit_check.hpp"
 
-#include "rank/writer/workers_runs.hpp"
 #include "rank/writer/writer.hpp"
 
 namespace tp {
@@ -8,24 +7,9 @@ namespace {
 
 constexpr Duration kNoLimit = 1h;  // Leaving has limits of its own.
 
-// For the runs that only its workers have opened.
-void adopt_last_words() {
-  for (const WorkersRun& run : workers_runs()) {
-    const Result<PoolFile> pool = read_pool_file(run.pool_file);
-    if (!pool) continue;
-    const Launch launch{
-        .run = run.declaration.id.run, .rank = run.seat.number, .ranks = run.seat.count, .seat = run.seat};
-    const auto process = Attendance::of(digest_of(bytes_of(serialize(run.declaration))))->lock();
-    if (process->visits == 0)
-      process->last_word =
-          std::make_shared<LastWord>(LastWord{run.pool_file, *pool, run.declaration, launch});
-  }
-}
-
 }  // namespace
 
 Result<> check_at_exit() {
-  adopt_last_words();
   const WriterOptions options{.sharing = std::nullopt};
   std::map<std::pair<std::filesystem::path, Key>, Writer> writers;
   for (const std::shared_ptr<const LastWord>& word : Attendance::take_last_words()) {

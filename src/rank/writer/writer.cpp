@@ -4,7 +4,6 @@
 #include "rank/writer/notice.hpp"
 #include "rank/writer/thread.hpp"
 #include "rank/writer/waiting.hpp"
-#include "rank/writer/workers_runs.hpp"
 
 namespace tp {
 namespace {
@@ -98,7 +97,6 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
     return fail(Code::kInvalid, "another program has opened {} as rank {} of this launch: {}", name,
                 run.launch.rank, kRemedy);
   }
-  if (run.launch.seat && run.launch.is_worker) tell_rank_of({path_, run.declaration, *run.launch.seat});
   return &run;
 }
 
