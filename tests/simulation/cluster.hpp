@@ -40,7 +40,7 @@ struct Host {
   Disk records;
   Disk votes;
   State state = State::kDown;
-  Duration ended{0};  // Its last life.
+  Duration ended{0};                  // Its last life.
   bool drained_without_etcd = false;  // So it could not remove its entry.
   std::list<Life> lives;
 };

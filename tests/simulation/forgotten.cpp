@@ -53,7 +53,8 @@ Task<> play_forgotten(Scene& scene) {
   const auto is_ready = [&] {
     return head.parked() == has_snapshot && std::ranges::all_of(scene.history.versions, is_safe);
   };
-  for (const Instant give_up = scene.loop.now() + kLongestWait + 30s; !is_ready() && scene.loop.now() < give_up;)
+  for (const Instant give_up = scene.loop.now() + kLongestWait + 30s;
+       !is_ready() && scene.loop.now() < give_up;)
     co_await sleep(scene.loop, 1s);
   if (!scene.scheduler.require(is_ready(), "idle_run_is_stored", "{}", to_string(run))) co_return;
   if (has_snapshot) scene.add_rank(ranks.front());
