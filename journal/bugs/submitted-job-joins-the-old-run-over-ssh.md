@@ -15,5 +15,5 @@ Version 4 warns of a listed variable that is not set, and LSF is not known to se
 
 **Cost.** Open MPI 4 prints a warning if the job's script has unset one of the forwarded variables.
 
-**A bug that this caused.** A tester found that Open MPI 4 then aborts if the user gives `mca_base_env_list`, and drops the `-x` lines of a tune file. So nothing is forwarded if the command or its environment shows either, and such a job keeps the old bugs.
-One in a script or a file of settings cannot be seen, and that is open. The forwarding stays, since the old bug lost data.
+**A bug that this caused.** A tester found that Open MPI 4 then aborts if the user gives `mca_base_env_list`, and drops the `-x` lines of a tune file. So nothing is forwarded if the command, its environment or `ompi_info` shows either, and such a job keeps the old bugs.
+Asking `ompi_info` adds 0.25 s to the start. One in a script cannot be seen, and that is open. The forwarding stays, since the old bug lost data.

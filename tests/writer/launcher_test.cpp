@@ -201,7 +201,7 @@ TEST(Launcher, AJobOfTidepoolRunHasItsNameButOneThatItSubmitsDoesNot) {
   EXPECT_EQ(choose_run(nullptr, with(passed + Variables{{"TIDEPOOL_RUN", ""}}))->run, "fresh");
   const Variables of_salloc = passed + Variables{{"SLURM_JOB_ID", "78"}};
   EXPECT_EQ(choose_run(nullptr, with(of_salloc))->run, "fresh");
-  for (const char* mark : {"BATCH", "set by the job's script"}) {
+  for (const char* mark : std::array<const char*, 3>{"BATCH", "set by the job's script", nullptr}) {
     const Launch next = choose_run(nullptr, with(of_salloc + Variables{{"ENVIRONMENT", mark}})).value();
     EXPECT_EQ(std::tuple(next.run, next.has_judge), std::tuple("78.p000000000001.0", false));
   }

@@ -114,6 +114,15 @@ def test_ranks_that_all_exec_their_simulation_share_its_run(shared_pool):
     assert published(shared_pool, "all exec", 0)
 
 
+def test_also_if_the_stacks_of_only_some_then_move(shared_pool):
+    text = """
+if os.environ["PHASE"] == "1":
+    os.execve(sys.executable, sys.orig_argv, os.environ | {"PHASE": "2" * (1 + 99 * rank)})
+start(2); put([0], rank)"""
+    assert_passes(launch(["setarch", "-R", *MPICH], 2, shared_pool, "fixed stacks", text, PHASE=1,
+                         LC_ALL="C.UTF-8"))
+
+
 def go_idle(pool):
     wait_until(lambda: tidepool.results(pool.store)["jet"].state() == "idle", what="the run to go idle")
 

@@ -265,7 +265,10 @@ def test_signals_in_quick_succession_all_arrive():
         assert sorted(running.stdout.read().split()) == ["SIGINT", "SIGUSR1"]
 
 
-def test_open_mpi_may_be_given_a_list_of_variables():
+def test_open_mpi_may_be_given_a_list_of_variables(tmp_path):
+    (tmp_path / ".openmpi").mkdir()
+    (tmp_path / ".openmpi/mca-params.conf").write_text("mca_base_env_list = A=2\n")
+    assert job(*judged(OPEN_MPI), "-n", 1, "printenv", "A", HOME=tmp_path).stdout == "2\n"
     listing = [*OPEN_MPI, "--mca", "mca_base_env_list", "A=1", "-n", 1, "printenv", "A"]
     assert job(*judged(listing)).stdout == "1\n"
 

@@ -36,9 +36,18 @@ bool is_submitted(const std::string& commands_batch, const Surroundings& surroun
   if (!own_batch.empty() && own_batch == commands_batch) return false;
   if (commands_batch.empty() && surroundings.has_any({kQueueVariable})) return true;
   const std::string mark = surroundings.text(kBatchVariable);
-  // A script may have put the variable to its own use.
+  // A script may have put the variable to its own use, or unset it.
+  const bool is_as_left = mark.empty() && surroundings.variable(kBatchVariable) != nullptr;
   return mark == "BATCH" || surroundings.has_any({"PBS_JOBID", "LSB_JOBID"}) ||
-         (!mark.empty() && !own_batch.empty() && !commands_batch.empty());
+         (!is_as_left && !own_batch.empty() && !commands_batch.empty());
+}
+
+// From its files of settings.
+bool open_mpi_has_list() {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe, cert-env33-c)
+  return std::system(
+             "(timeout 10 ompi_info --parsable --level 9 --param mca base | "
+             "grep -q ':mca_base_env_list:value:.') </dev/null 2>/dev/null") == 0;
 }
 
 // Has Open MPI give its ranks behind ssh all that given_run() goes by, with the values that mpirun has.
@@ -55,7 +64,8 @@ void add_forwarding(std::map<std::string, std::string>& variables, const Surroun
   const auto gives_list = [](const std::string& word) {
     return word.find("mca_base_env_list") != std::string::npos || word.ends_with("-tune");
   };
-  if (!surroundings.has_any({"OMPI_MCA_mca_base_env_list"}) && std::ranges::none_of(command, gives_list))
+  if (!surroundings.has_any({"OMPI_MCA_mca_base_env_list"}) && std::ranges::none_of(command, gives_list) &&
+      !open_mpi_has_list())
     variables[kOfVersion4] = list;
   variables[kOfVersion5] = fmt::format("{},{},{},LSB_JOBID", surroundings.text(kOfVersion5, "OMPI_*,OPAL_*"),
                                        kBatchVariable, kRunVariable);

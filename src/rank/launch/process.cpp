@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -52,7 +53,9 @@ std::vector<ProcessInfo>& bequest() {
 // not.
 uint32_t count_forerunners(const ProcessInfo& self) {
   const std::string of_process = fmt::format("tidepool-program-{:x}-", self.identity);
-  const std::string own = fmt::format("{}{:x}", of_process, mix(self.identity, self.stack));
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const std::string_view new_at_each_exec(reinterpret_cast<const char*>(getauxval(AT_RANDOM)), 16);
+  const std::string own = fmt::format("{}{:08x}", of_process, checksum(bytes_of(new_at_each_exec)) >> 32U);
   std::set<std::string> others;
   std::error_code gone;
   for (const auto& descriptor : std::filesystem::directory_iterator("/proc/self/fd", gone)) {
