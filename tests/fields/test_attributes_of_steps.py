@@ -168,3 +168,12 @@ def test_a_disputed_attribute_does_not_read_as_the_step_before_had_it(shared_poo
                 sim.step(number, attributes={"t": number * (1 + writer)}).submit()
     if published(shared_pool, "stale", 1).attributes.get("t") == 0:
         raise Stale
+
+
+def test_a_writer_keeps_its_missing_value_when_it_connects_again(shared_pool):
+    for number in 0, 1:
+        with tidepool.connect(shared_pool.file) as client:
+            with client.open("again", "r", writer=0, writers=1).step(number) as step:
+                step.put("u", np.array([-1, -1.00000001]), as_float32=True,
+                         attributes=None if number else {"missing_value": -1})
+    assert list(published(shared_pool, "again", 1)["u"][...] == -1) == [True, False]

@@ -198,6 +198,20 @@ def test_an_overtaken_connection_may_end_a_step_of_several_parts(shared_pool, co
     write(early, 20, noise(SEVERAL_PARTS))
 
 
+def test_a_look_at_the_seat_lets_no_step_pass_those_that_wait(shared_pool, connection):
+    late = connection.open("passed", writer=0, writers=1)
+    with tidepool.connect(shared_pool.file) as other:
+        sim = other.open("passed", writer=0, writers=1)
+        for number in range(4):
+            sim.step(number).submit()
+    with late.step(4) as step:  # It is still being compressed when the pool says where the seat stands.
+        step.put("u", noise((128, 128, 128)), abs_error=1e-3, codec="best")
+    connection.open("passed", writer=0, writers=1).step(5).submit()
+    late.flush()
+    published(shared_pool, "passed", 5)
+    assert tidepool.results(shared_pool.store)["passed"].steps() == list(range(6))
+
+
 def test_steps_that_are_begun_again_after_a_conflict_are_saved(shared_pool, connection):
     late = connection.open("anew", writer=0, writers=1)
     with tidepool.connect(shared_pool.file) as other:

@@ -59,7 +59,7 @@ void hold_against_marks(StepDraft& draft, const Procession::Marks& marks) {
       } else if (field.narrowed) {
         draft.add_remark(
             fmt::format("writer {} has rounded field '{}' to float32 without its missing_value, so data may "
-                        "have become marks: have each writer give it",
+                        "have become marks: have each process give it",
                         seat, field.name));
       } else if (!MarkTwins(field).empty()) {
         draft.manifest.whole->fields[at].mark = missing_value_of(field);

@@ -5,6 +5,7 @@
 
 #include "common/base/digest.hpp"
 #include "common/format/visit.hpp"
+#include "rank/writer/lasting_marks.hpp"
 #include "rank/writer/step_names.hpp"
 
 namespace tp {
@@ -19,6 +20,7 @@ class Attendance {
     StepIndex begin = kMaxSteps;  // Its blocks are of the steps from here to just below `end`.
     StepIndex end = 0;
     StepNames names;
+    std::map<uint32_t, LastingMarks> marks;  // By seat, as its last connection left them.
     bool has_seat = false;
     std::optional<StepIndex> remarked;  // The user has heard of the disputes up to this step,
     std::optional<StepIndex> noticed;   // and of this one's gap.

@@ -22,7 +22,11 @@ std::string SeatSteps::describe(int64_t number) const {
 void SeatSteps::learn(const SeatPlace& place) {
   if (in_hand_) return;
   is_overtaken_ = false;
-  if (place.next <= next_) return;
+  // Such a step has yet to move, and later ones must stay behind it.
+  const auto is_new = [&](const auto& item) {
+    return item.second->state == AttemptState::kQueued && item.second->number > place.last;
+  };
+  if (place.next <= next_ || std::ranges::any_of(unsaved_, is_new)) return;
   next_ = place.next;
   last_ = place.last;
 }
@@ -61,7 +65,7 @@ Result<AttemptRef> SeatSteps::begin(int64_t number, std::optional<StepIndex> fou
       std::make_shared<StepAttempt>(StepAttempt{.serial = ++serials_,
                                                 .number = number,
                                                 .index = *found,
-                                                .is_resend = *found < next_,
+                                                .is_resend = *found < next_ || number <= last_,
                                                 .number_before = last_,
                                                 .catalog = std::make_shared<StepCatalog>(marks_, *found)});
   return unsaved_[serials_] = in_hand_;
@@ -117,7 +121,7 @@ void SeatSteps::queue(const AttemptRef& attempt, pid_t thread) {
 
 void SeatSteps::pass(const StepAttempt& attempt) {
   marks_.note(attempt.index, attempt.marks);
-  if (attempt.index == next_) {
+  if (attempt.index == next_ && !attempt.is_resend) {
     ++next_;
     last_ = attempt.number;
   }

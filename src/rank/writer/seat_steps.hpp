@@ -57,11 +57,12 @@ struct PartJob {
 
 class SeatSteps {
  public:
-  SeatSteps(const Declaration& declaration, Backlog& backlog, uint32_t seat)
-      : declaration_(declaration), backlog_(backlog), seat_(seat) {}
+  SeatSteps(const Declaration& declaration, Backlog& backlog, uint32_t seat, LastingMarks marks)
+      : declaration_(declaration), backlog_(backlog), seat_(seat), marks_(std::move(marks)) {}
 
   [[nodiscard]] uint32_t seat() const { return seat_; }
   [[nodiscard]] StepIndex next() const { return next_; }
+  [[nodiscard]] const LastingMarks& marks() const { return marks_; }
   // Such as: step 41 of writer 3 of jet/7.
   [[nodiscard]] std::string describe(int64_t number) const;
   // What the pool has said of the seat.

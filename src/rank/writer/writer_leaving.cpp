@@ -139,7 +139,10 @@ Result<> Writer::collect_losses() {
     losses.message += (losses.message.empty() ? "" : ". ") + failed.error().message;
   };
   for (Run& run : runs_) {
-    for (auto& [seat, steps] : run.seats) add(steps.take_unended());
+    for (auto& [seat, steps] : run.seats) {
+      add(steps.take_unended());
+      run.attendance->lock()->marks[seat] = steps.marks();
+    }
     Result<> failed = run.take_failure();
     if (failed && !run.backlog.empty()) failed = run.watch.take_dead_end();
     auto word = std::make_shared<LastWord>(

@@ -77,7 +77,8 @@ Result<SeatPlace> Writer::find_step(Run& run, uint32_t seat, std::optional<int64
                 to_string(run.declaration.id));
   }
   return question->answer->map([&](const SeatPlace& place) {
-    run.seats.try_emplace(seat, run.declaration, run.backlog, seat).first->second.learn(place);
+    const LastingMarks marks = run.attendance->lock()->marks[seat];
+    run.seats.try_emplace(seat, run.declaration, run.backlog, seat, marks).first->second.learn(place);
     if (place.last) run.watch.note_number(place.next - 1, place.last);
     return place;
   });
