@@ -15,3 +15,14 @@ def test_down_does_not_start_a_dead_helper_beside_those_that_refuse_it(make_pool
 
 def test_no_other_account_can_take_the_lock_of_commands(make_pool):
     assert (make_pool().file.parent / "command.lock").stat().st_mode & 0o077 == 0
+
+
+def test_a_link_in_place_of_that_lock_is_not_followed(make_pool, tmp_path):
+    pool = make_pool()
+    pool.down()
+    lock = pool.file.parent / "command.lock"
+    lock.unlink()
+    lock.symlink_to(tmp_path / "elsewhere")
+    done = pool.run("migrate", check=False)
+    lock.unlink()
+    assert "command.lock" in done.stderr and not (tmp_path / "elsewhere").exists()

@@ -23,6 +23,14 @@ std::atomic<size_t>& stores_with_open_folders() {
   return count;
 }
 
+// `folder` ends with a slash.
+SystemResult<Descriptor> open_without_links(const Descriptor& base, const std::string& folder) {
+  const size_t slash = folder.find('/');
+  auto first = Descriptor::open(base.number(), folder.substr(0, slash), O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+  if (!first || slash + 1 == folder.size()) return first;
+  return open_without_links(*first, folder.substr(slash + 1));
+}
+
 SystemResult<Descriptor> open_or_make(const Descriptor& root, const Place& place) {
   const auto& [base, path] = place;
   auto found = open_folder(*base, path);
@@ -37,7 +45,7 @@ SystemResult<Descriptor> open_or_make(const Descriptor& root, const Place& place
     if (!is_new && errno != EEXIST) return last_error();
     const mode_t least = is_new && base == &root ? least_mode_of(folder, true) : 0;
     if (least == 0) continue;
-    if (const auto made = open_folder(root, folder)) widen_mode(*made, least);
+    if (const auto made = open_without_links(root, folder)) widen_mode(*made, least);
   }
   return open_folder(*base, path);
 }

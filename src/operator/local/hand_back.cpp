@@ -18,10 +18,15 @@ Result<> hand_back(const std::filesystem::path& folder) {
       {std::make_shared<Descriptor>(std::move(*top)), "."}};
   std::error_code error;
   while (!due.empty() && !error) {
-    auto entry = Descriptor::open(due.back().first->number(), due.back().second, O_PATH | O_NOFOLLOW);
+    const auto [holder, name] = std::move(due.back());
     due.pop_back();
-    struct stat status {};
-    if (!entry || ::fstat(entry->number(), &status) != 0 || identity_of(*entry, kStoreMarker)) continue;
+    auto entry = Descriptor::open(holder->number(), name, O_PATH | O_NOFOLLOW);
+    struct stat opened {};
+    struct stat status {};  // By name, so that its count of links includes this one.
+    if (!entry || ::fstat(entry->number(), &opened) != 0 ||
+        ::fstatat(holder->number(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0 ||
+        opened.st_dev != status.st_dev || opened.st_ino != status.st_ino || identity_of(*entry, kStoreMarker))
+      continue;
     if (status.st_uid == 0 && (S_ISDIR(status.st_mode) || status.st_nlink == 1) &&
         ::fchownat(entry->number(), "", owner.st_uid, owner.st_gid, AT_EMPTY_PATH) != 0)
       error.assign(errno, std::generic_category());

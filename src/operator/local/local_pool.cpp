@@ -1,5 +1,6 @@
 #include "operator/local/local_pool.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -32,10 +33,12 @@ namespace fs = std::filesystem;
 Result<> exclusively(const PoolFolder& folder, const Waiting& waiting,
                      const std::function<Result<>()>& command) {
   const fs::path file = folder.command_lock();
-  const std::unique_ptr<FILE, int (*)(FILE*)> lock(std::fopen(file.c_str(), "ae"), std::fclose);
+  // Whoever can read it can lock it. And root may be here in a folder of another account's, who can make
+  // links.
+  const int opened = ::open(file.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  const std::unique_ptr<FILE, int (*)(FILE*)> lock(opened < 0 ? nullptr : ::fdopen(opened, "w"), std::fclose);
   if (!lock)
     return fail(Code::kInvalid, "cannot open {}: {}", file.string(), std::generic_category().message(errno));
-  ::fchmod(fileno(lock.get()), S_IRUSR | S_IWUSR);  // Whoever can read it can lock it.
   const Progress now_and_then = throttled(waiting.progress);
   int refusal = 0;
   const bool is_free = poll_until(5 * waiting.patience, [&] {
