@@ -7,7 +7,10 @@ gap, so none could be listed, and `status` had no alert.
 
 **Cause.** The source's receipts were taken to show what the other folder has.
 
-**Fix.** A window is planned only if the one before it is there. Those that are missing are computed again first, from the steps that are left.
+**Fix.** A window is planned only if the one before it is there. Nor are the windows closed otherwise. They wait, and `status` says why.
+
+The first fix computed the missing ones again. A tester of that copied an archived folder back with `tar`, which brought the manifests last.
+All 30 windows were then published anew from no steps, and deleted as empty.
 
 **Test.** `Visit.LeavesNoGapInWindowsThatWereRestored`.
 

@@ -84,8 +84,9 @@ void Cluster::drain(Host& host) {
     life.helper->drain([this, &host, &life] {
       world_.scheduler.trace("{} has drained", host.site.name);
       end(host, Host::State::kDrained);
-      host.drained_without_etcd = host.site.no_etcd || world_.etcd.down;
-      if (!host.drained_without_etcd) life.kv.end_lease();
+      const bool is_cut_off = host.site.no_etcd || world_.etcd.down;
+      host.drained_without_etcd = is_cut_off || host.site.lagging_etcd || world_.etcd.shaky;
+      if (!is_cut_off) life.kv.end_lease();
       host.records.erase();
       on_drained(host);
       host.votes.erase();

@@ -185,12 +185,12 @@ TEST(Visit, NoticesARestoreAfterWhichTheRunHasGoneOn) {
 }
 
 TEST(Visit, LeavesNoGapInWindowsThatWereRestored) {
-  for (const bool drops : {false, true}) {
+  for (const StepIndex steps : {4, 5}) {
     InterruptedStore store;
     InterruptedStore backup;
-    const FieldSpec field{.name = "u", .shape = {2, 3, 4}, .over_time = {{2}, drops}};
+    const FieldSpec field{.name = "u", .shape = {2, 3, 4}, .over_time = {{2}, true}};
     testing::RunWriter writer(store, {.id = kJet, .fields = {field}});
-    for (StepIndex step = 0; step < 5; ++step) {
+    for (StepIndex step = 0; step < steps; ++step) {
       writer.publish(step, int64_t{2} << step);
       ASSERT_EQ(catch_up(store), "");
       if (step == 1) backup = store;
@@ -199,8 +199,12 @@ TEST(Visit, LeavesNoGapInWindowsThatWereRestored) {
     std::erase_if(backup.files, [](const auto& file) { return !file.first.starts_with("jet.over2/"); });
     store.files.merge(backup.files);
     writer.close();
+    EXPECT_THAT(catch_up(store), ::testing::HasSubstr("lacks the windows"));
+    EXPECT_EQ(sight_of(run_in(store, {"jet.over2", "0"})), Sight({0}, false));
+    store.move_folder("jet.over2", "older");
+    store.move_folder("newer", "jet.over2");
     EXPECT_EQ(catch_up(store), "");
-    EXPECT_EQ(means_in(store), (drops ? std::vector<float>{21, 224} : kMeans));
+    EXPECT_EQ(means_in(store), (steps == 4 ? std::vector<float>{21, 84} : kMeans));
   }
 }
 

@@ -113,11 +113,11 @@ Task<> Dean::hand_out() {
 }
 
 // By rendezvous hashing, so that a new dean picks the helper that may be at it already. Each failure picks
-// the next in that order, which ends with the dean itself.
+// the next in that order, which ends with the dean itself and those that it stands in for.
 Task<> Dean::send(Rota::Assignment assignment) {
   const auto score = [&](const HelperEntry* helper) {
     const Incarnation other = helper->identity.incarnation;
-    return other == node_.self.incarnation
+    return office_.is_self_or_senior(other)
                ? 0
                : checksum(bytes_of(assignment.note), static_cast<uint64_t>(other));
   };

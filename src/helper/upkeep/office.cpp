@@ -27,6 +27,11 @@ size_t Office::rank() const {
   return std::ranges::find(line_, node_.self.incarnation, &Identity::incarnation) - line_.begin();
 }
 
+bool Office::is_self_or_senior(Incarnation helper) const {
+  return std::cmp_less_equal(std::ranges::find(line_, helper, &Identity::incarnation) - line_.begin(),
+                             rank());
+}
+
 void Office::on_directory() {
   line_ = choose_relays(node_.directory, std::max<size_t>(node_.directory.failures(), 1) + 1);
   if (rank() == 0 || rank() == line_.size()) hold(rank() < line_.size());

@@ -12,6 +12,8 @@ class Office {
   Office(Node& node, std::function<bool()> is_able, std::function<void()> on_taken);
 
   [[nodiscard]] bool is_held() const { return is_held_; }
+  // Whether that is this helper, or one that it stands in for.
+  [[nodiscard]] bool is_self_or_senior(Incarnation helper) const;
   // The oldest helper and its deputies, in order.
   [[nodiscard]] const std::vector<Identity>& line() const { return line_; }
 

@@ -258,25 +258,20 @@ Result<bool> Series::settle_if_published(uint64_t window) {
   return has != false ? has : fail(of_another_copy(target_->id()));
 }
 
-// The target may lack windows that have receipts. If it was restored from an older copy, they are computed
-// again. But a run that has got an earlier name back has had them under another.
-Result<WindowPlan> Series::plan(StepIndex end) {
+// Windows that have receipts are not computed again: their folder may be on its way back.
+Result<> Series::check_has_no_gap() const {
+  const StepIndex count = progress_.next - first_;
+  const Result<bool> has =
+      count == 0 ? true : has_file(target_->store(), layout::manifest(target_->id(), count - 1));
+  if (has != false) return has.map([](bool /*it_has*/) {});
+  return fail(Code::kConflict, "{} lacks the windows that the run got {}", to_string(target_->id()),
+              homes_.size() > 1 ? "under another name. Give it that name again"
+                                : "last. Bring its newest copy back, or give the run's folder a new name");
+}
+
+Result<WindowPlan> Series::plan(StepIndex end) const {
   const WindowName name{source_.id(), progress_.next * length_, target_->id(), progress_.next - first_};
-  Store& target = target_->store();
-  const Result<StepIndex> before =
-      (name.index == 0 ? true : has_file(target, layout::manifest(name.target, name.index - 1)))
-          .and_then(
-              [&](bool follows) { return follows ? name.index : count_published(target, name.target); });
-  if (!before) return fail(before.error());
-  if (*before < name.index && homes_.size() > 1) {
-    return fail(Code::kConflict,
-                "{} lacks the windows that the run got under another name. Give it that name again",
-                to_string(name.target));
-  }
-  if (*before < name.index) {
-    const StepIndex first = (first_ + refilled_.emplace(*before)) * length_;
-    return plan_window(source_, {name.source, first, name.target, *before}, first + length_, length_);
-  }
+  if (const Result<> whole = check_has_no_gap(); !whole) return fail(whole.error());
   return plan_window(source_, name, end, length_).and_then([&](WindowPlan&& plan) {
     return note_begun(source_.store(), length_, progress_.next, {name.source, name.target, name.index})
         .map([&] { return std::move(plan); });
@@ -284,9 +279,6 @@ Result<WindowPlan> Series::plan(StepIndex end) {
 }
 
 Result<std::optional<WindowPlan>> Series::plan_next(StepIndex published, bool are_all) {
-  if (const std::optional<StepIndex> index = std::exchange(refilled_, std::nullopt)) {
-    if (const auto settled = settle_window(store_, *target_, *index); !settled) return fail(settled.error());
-  }
   for (;;) {
     const StepIndex first = progress_.next * length_;
     if (first + (are_all ? 1 : length_) > published) return std::nullopt;
@@ -312,6 +304,7 @@ Result<> Series::close() {
     if (done && home.source != source_.id()) done = close_former_windows(store_, source_, home);
   }
   if (!done || !target_ || is_closed_) return done;
+  if (Result<> whole = homes_.size() > 1 ? Result<>() : check_has_no_gap(); !whole) return whole;
   return close_windows(store_, source_, *target_, progress_.next - first_).map([&] {
     is_closed_ = true;
     progress_.was_open = false;

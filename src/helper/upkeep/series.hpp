@@ -41,7 +41,8 @@ class Series {
   Result<> note_home(const RunId& target);
   [[nodiscard]] Error absence() const;
   [[nodiscard]] Result<WindowReceipt> examine(uint64_t window) const;
-  Result<WindowPlan> plan(StepIndex end);
+  [[nodiscard]] Result<> check_has_no_gap() const;
+  [[nodiscard]] Result<WindowPlan> plan(StepIndex end) const;
   Result<bool> settle_if_published(uint64_t window);
 
   Store& store_;
@@ -54,8 +55,6 @@ class Series {
   bool is_of_earlier_release_ = false;
   StepIndex inherited_ = 0;  // So many of its windows need no note that they were begun.
   bool is_closed_ = false;
-  std::optional<StepIndex>
-      refilled_;                     // The target's step that was last planned, if it has a receipt already.
   std::optional<uint64_t> checked_;  // The window that look_up() has last looked at, and what it has.
   WindowReceipt checked_receipt_;
 };
