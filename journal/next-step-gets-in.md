@@ -33,6 +33,9 @@ With two failures, 7 of 200 seeds stuck, in stores of two to four steps for each
 So while room is scarce, every later step now needs it, and each run adds its own. That ended the seeds in which no step was published, but 7 still stuck later (`simulate --full-store --failures 2 --seeds 200`).
 Ballast follows what lies ahead, and the next steps of three runs, with the copies that retries leave, probably need more than that.
 
+With one failure, 2 of 800 seeds stuck later on. In the one that was read, room no longer counted as scarce, and the later packs of moving runs filled a store that cannot tell its space. Such a store now stays scarce for an hour.
+One that fills in that way for the first time can still stick.
+
 In general no rule for writing can help. Two runs each send half a step, which must be stored to free the staging space. Only their other halves show that the two do not fit together, since compressed sizes are not known before.
 By then the only way out is to take a stored pack back, and [that is unsafe](ballast-for-a-full-store.md#options). Storing only one run's incomplete step at a time would make every run wait for another's dead rank.
 `test_runs_whose_next_steps_fit_only_one_at_a_time_take_turns` shows it. Closing and deleting one of the runs frees the other.

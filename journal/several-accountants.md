@@ -24,6 +24,8 @@ With five helpers, the oldest paused, and 15 of 16 MiB of a quota sent, the long
 So reports carry the bytes that each helper has yet to pack, which with the store's give a floor that needs no history. What a helper has heard is taken over only if it rests on a look at the store that is two seconds newer than the accountant's own.
 That covers the second before all have reported, and an accountant that begins in an outage.
 
-The oldest helper also reports on the owner of each open run, sending or not. So a quota is known before an outage begins (`test_a_quota_that_was_set_between_bursts_holds_while_the_store_is_down`).
+A count that may lack whole runs is dated an hour back. It was 4 s at first, and a tester showed that it then beat a whole count in a slow store, which can be 30 s old.
+
+The oldest helper also follows the owner of each open run, sending or not. So a quota is known before an outage begins (`test_a_quota_that_was_set_between_bursts_holds_while_the_store_is_down`).
 
 **Cost.** For a user with a quota, f + 1 times the reports and listings, for as long as they have a run open. The reports and answers have new fields.

@@ -6,6 +6,7 @@
 
 **Cause.** Only packs and control files took the ballast's room.
 
-**Fix.** A window's file does too, as a next step's pack does.
+**Not fixed.** Letting a window's file drop the ballast was tried and undone. A tester showed that a window which does not fit then fills that room with files that are never published, and shuts out another run's next step.
+A fix must know that no run of any pool awaits that room, or remove a failed window's files.
 
-**Test.** `test_a_window_takes_the_room_of_the_ballast`.
+**Test.** `test_a_window_takes_the_room_of_the_ballast` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** Changes of attributes outlast their steps, and counted. Receipts lie one folder deeper than was listed.
 
-**Fix.** Both are measured, as remains that no quota counts. They still take room until `rm --all`. Deleting the changes that no remaining step builds on was not tried.
+**Fix.** Receipts are measured, as remains that no quota counts.
 
-**Test.** `test_what_expiry_leaves_is_measured_and_counts_towards_no_quota`.
+**Not fixed** for attributes. Leaving them out of the count was tried and undone: a tester then stored 218 MB under a quota of 20. They must be deleted instead, but a writer may repeat a value by naming the deleted step that sent it.
+
+**Test.** `test_what_expiry_leaves_is_measured_and_its_attributes_count`. `test_the_attributes_of_expired_steps_go` is expected to fail.

@@ -10,7 +10,7 @@ longer shows it.
 window is done.
 
 **Fix.** A visit that begins a window tells the dean, and no longer counts among the four. A helper spreads at most four windows of one user, and a further visit only expires steps.
-Shares had the same fault: whoever asked most often got a helper's one turn. Each user may now have one share waiting there.
+Shares had the same fault: whoever asked most often got a helper's one turn. Each user may now have one share waiting there, for a second. At first it waited until the share ahead counted as hung, and a tester showed that one hung mount then stopped all windows for a minute.
 
 **Test.** `tests/upkeep/test_turns_of_users.py`. Without the fix, 51 of one user's 60 slow windows began before the other's step expired.
 

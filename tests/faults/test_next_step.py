@@ -1,7 +1,6 @@
 """The blocks that complete a run's next step get in, and their ballast is no burden."""
 
 import os
-import shutil
 import signal
 import time
 
@@ -107,14 +106,11 @@ def test_a_straggler_passes_blocks_that_a_quota_keeps_in_its_uplink(make_pool, c
     wait_until(tidepool.results(pool.store)["jet"].steps, 15, "the step that the others wait behind")
 
 
-def test_a_window_takes_the_room_of_the_ballast(disk, make_pool, connect):
-    pool = make_pool(3, "--store", disk / "store")
-    client = connect(pool.file)
-    client.open("other", writer=0, writers=1)  # The pool is not idle.
-    sim = client.open("sea", writer=0, writers=1)
-    with sim.step(0) as step:
-        step.put("u", random_words(4 * MIB).astype("float32"), lossless=True, max_over=24)
-    tidepool.results(disk / "store")["sea"].wait(0, timeout=60)
-    (disk / "store/.ballast/steps-0").write_bytes(bytes(shutil.disk_usage(disk).free - MIB))
-    sim.finish(0, 60)
-    wait_until(lambda: list(disk.glob("store/sea.over24/*/manifests/0*")), 20, "the window")
+def test_ballast_grows_with_a_field_that_is_seldom_due(make_pool, connect):
+    pool, every = make_pool(), 10
+    sim = connect(pool.file).open("jet", fields={"f": tidepool.Field((8 * MIB,), "uint32", 32, every=every)})
+    for step in range(0, 9 * every, every):
+        sim.put(step, "f", 0, (0,), random_words(MIB))
+    sim.flush(60)
+    pool.down()
+    assert step_ballast(pool.store) >= 24 * MIB

@@ -1,11 +1,14 @@
 """Quotas and full stores."""
 
+import shutil
+
 import pytest
 
 import tidepool
 from faults.test_space import await_full_store, small_disk
 from open_bugs.expecting import expect, expect_soon, open_bug
-from support.sized_runs import KIB, MIB, Noise
+from support.processes import wait_until
+from support.sized_runs import KIB, MIB, Noise, random_words, steps_of
 from usage.test_quota_edges import fill_quota
 from usage.users import bytes_in
 
@@ -46,3 +49,28 @@ def test_deleted_runs_leave_no_more_than_the_quota(make_pool):
         pool.run("close", "jet", "--run", f"try{number}")
         pool.run("rm", "jet", "--run", f"try{number}", "--all")
     expect((left := bytes_in(pool.store / "jet")) < 3 * MIB, f"{left} bytes are left")
+
+
+@open_bug("only packs and control files take the ballast's room")
+def test_a_window_takes_the_room_of_the_ballast(disk, make_pool, connect):
+    pool = make_pool(3, "--store", disk / "store")
+    client = connect(pool.file)
+    client.open("other", writer=0, writers=1)  # The pool is not idle.
+    sim = client.open("sea", writer=0, writers=1)
+    with sim.step(0) as step:
+        step.put("u", random_words(4 * MIB).astype("float32"), lossless=True, max_over=24)
+    tidepool.results(disk / "store")["sea"].wait(0, timeout=60)
+    (disk / "store/.ballast/steps-0").write_bytes(bytes(shutil.disk_usage(disk).free - MIB))
+    sim.finish(0, 60)
+    expect_soon(lambda: list(disk.glob("store/sea.over24/*/manifests/0*")), 8, "the window")
+
+
+@open_bug("changes of attributes outlast their steps")
+def test_the_attributes_of_expired_steps_go(make_pool, connect):
+    pool = make_pool()
+    sim = connect(pool.file).open("jet", writer=0, writers=1, keep_last=1)
+    for number in range(10):
+        with sim.step(number) as step:
+            step.put("u", random_words(4), attributes={"deck": str(number) * 50 * KIB})
+    wait_until(lambda: steps_of(pool) == [9], 60, "the other steps to expire")
+    expect_soon(lambda: bytes_in(pool.store / "jet") < 300 * KIB, 3, "their attributes to go")

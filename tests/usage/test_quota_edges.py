@@ -195,7 +195,7 @@ def test_a_quota_applies_while_the_user_s_runs_are_still_being_measured(make_poo
         pool.kill()
 
 
-def test_what_expiry_leaves_is_measured_and_counts_towards_no_quota(make_pool, connect):
+def test_what_expiry_leaves_is_measured_and_its_attributes_count(make_pool, connect):
     pool = make_pool()
     pool.run("quota", "ann", "--store", "1GB")
     sim = connect(pool.token("ann")).open("jet", writer=0, writers=1, keep_last=1)
@@ -207,4 +207,4 @@ def test_what_expiry_leaves_is_measured_and_counts_towards_no_quota(make_pool, c
     pool.down()
     usage = usage_of(pool.store)["ann"]
     assert usage["stored_bytes"] == sum(bytes_in(run) for run in pool.store.glob("jet*/[!.]*"))
-    assert usage["uncounted_bytes"] > 5 * 50 * KIB
+    assert 0 < usage["uncounted_bytes"] < 50 * KIB

@@ -105,17 +105,6 @@ Result<uint64_t> bytes_of_receipts(Store& store, const RunId& run, Listings& fol
   return bytes;
 }
 
-uint64_t left_by_deleted_steps(const RunId& run, Listings& folders) {
-  uint64_t bytes = bytes_listed(folders[layout::digest_folder(run)]);
-  const std::vector<StoreEntry>& manifests = folders[layout::manifest_folder(run)];
-  for (const StoreEntry& changes : folders[layout::attribute_folder(run)]) {
-    const auto manifest = std::ranges::lower_bound(manifests, changes.name, {}, &StoreEntry::name);
-    if (manifest != manifests.end() && manifest->name == changes.name && manifest->size == 0)
-      bytes += changes.size;
-  }
-  return bytes;
-}
-
 // Folders come in order of name, so a step's is listed after its manifest was seen.
 Result<> measure_run(Store& store, RunUsage& run, const std::vector<StoreEntry>& entries,
                      const std::map<StepIndex, StepUsage>& known, Measuring& how) {
@@ -131,7 +120,8 @@ Result<> measure_run(Store& store, RunUsage& run, const std::vector<StoreEntry>&
   const Result<uint64_t> receipts = bytes_of_receipts(store, run.id, folders);
   if (!receipts) return fail(receipts.error());
   run.bytes += *receipts;
-  run.remains_bytes = run.is_deleted ? run.bytes : *receipts + left_by_deleted_steps(run.id, folders);
+  run.remains_bytes =
+      run.is_deleted ? run.bytes : *receipts + bytes_listed(folders[layout::digest_folder(run.id)]);
   run.is_empty =
       folders[layout::steps_folder(run.id)].empty() && folders[layout::manifest_folder(run.id)].empty();
   const std::vector<StepIndex> doubtful = carry_over(run, known, folders[layout::steps_folder(run.id)],

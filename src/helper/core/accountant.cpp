@@ -11,6 +11,7 @@ constexpr Duration kFollowedFor = 5 * kReportPeriod;
 constexpr Duration kSurveyedFor = 3 * kSettlingTime;  // So that the last steps get into tallies.
 constexpr Duration kAccountPoll = 5ms;
 constexpr Duration kLongestRestOfALook = 30s;
+constexpr Duration kAgeOfAGuess = 1h;  // Figures that may lack whole runs give way to any real count.
 // Times as long as the work took, so that a large or slow store is looked at less often.
 constexpr int kRestAfterALook = 4;
 
@@ -108,7 +109,7 @@ void Accountant::note_quota(const std::string& user, Account& account, const std
   account.quota_bytes = quota ? std::optional(quota->store_bytes) : std::nullopt;
   if (!is_new) return;
   account.note_stored(stored_by(user), node_.loop.now());
-  account.looked = node_.loop.now() - 2 * kFreshFor;
+  account.looked = node_.loop.now() - kAgeOfAGuess;
 }
 
 // Nothing depends on the exact figure for a user with no quota in a store with room.
@@ -129,9 +130,10 @@ Task<> Accountant::look_at(std::string user, Followed& followed) {
   if (!followed.has_looked && measures)
     spdlog::info("keeping the account of '{}', who has {} in the store", user, size_text(stored.all));
   // Figures that lack something give way to another accountant's, and then count as old.
-  if (is_whole || !account.looked || *account.looked < now - 2 * kFreshFor) {
+  const Instant dated = now - (is_whole ? 0s : has_surveyed_ ? 2 * kFreshFor : kAgeOfAGuess);
+  if (is_whole || !account.looked || *account.looked <= dated) {
     if (measures || !followed.has_looked) account.note_stored(std::move(stored), now);
-    account.looked = is_whole ? now : now - 2 * kFreshFor;
+    account.looked = dated;
   }
   followed.has_looked = true;
   account.shards = limits.shards;

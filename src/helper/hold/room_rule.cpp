@@ -13,7 +13,7 @@ namespace {
 constexpr double kBallastRatio = 3;
 constexpr double kOverheadOfABlock = 1024;  // In packs' indexes and the manifest.
 constexpr double kMostBallastBytes = 0x1p40;
-constexpr uint64_t kStepsListed = 9;
+constexpr uint64_t kStepsListed = 32;
 
 Result<bool> is_next(Store& store, const StepName& step) {
   if (step.step == 0) return true;
@@ -39,7 +39,7 @@ uint64_t ballast_for(const Declaration& declaration, double bytes_ahead) {
       std::min({kBallastRatio * bytes_ahead, kCopies * largest_step, kMostBallastBytes}));
 }
 
-// Of the steps after `next`, up to this one. A few are listed, and the others taken to be like their median.
+// Of the steps after `next`, up to this one. A few are listed, and the others taken to be like their mean.
 Result<double> stored_ahead(Store& store, const StepName& step, StepIndex next) {
   const uint64_t steps = step.step - next;
   std::vector<uint64_t> sizes(std::min(steps, kStepsListed));
@@ -49,10 +49,21 @@ Result<double> stored_ahead(Store& store, const StepName& step, StepIndex next) 
     const uint64_t back = index == 0 ? 0 : index * stretch + mix(step.step, index) % stretch;
     return stored_bytes(store, step.run, step.step - back).map([&](uint64_t bytes) { sizes[index] = bytes; });
   });
-  std::ranges::sort(sizes);
   return listed.map([&] {
-    return static_cast<double>(std::reduce(sizes.begin(), sizes.end())) +
-           static_cast<double>(sizes[sizes.size() / 2]) * static_cast<double>(steps - sizes.size());
+    const auto others = static_cast<double>(std::reduce(sizes.begin() + 1, sizes.end()));
+    return static_cast<double>(sizes.front()) +
+           others * static_cast<double>(steps - 1) /
+               static_cast<double>(std::max<size_t>(sizes.size() - 1, 1));
+  });
+}
+
+// It errs high, which the bound of two raw steps allows. Holders write their oldest steps first, so the step
+// before this one is the fuller one.
+Result<double> most_stored_ahead(Store& store, const StepName& step, StepIndex next, uint64_t bytes) {
+  return stored_bytes(store, step.run, step.step).and_then([&](uint64_t beside) {
+    return stored_bytes(store, step.run, step.step - 1).map([&](uint64_t before) {
+      return static_cast<double>(std::max(before, beside + bytes)) * static_cast<double>(step.step - next);
+    });
   });
 }
 
@@ -64,9 +75,12 @@ Result<uint64_t> ballast_before(Store& store, const StepName& step, uint64_t byt
                                                                                      : fail(run.error());
   const Result<StepIndex> next = count_published(store, step.run);
   if (!next || *next >= step.step) return next.map([](StepIndex /*next*/) { return uint64_t{0}; });
-  return stored_ahead(store, step, *next).map([&](double ahead) {
-    return ballast_for(run->declaration, ahead + static_cast<double>(bytes));
-  });
+  const Result<double> ahead = run->declaration.writers == 0
+                                   ? most_stored_ahead(store, step, *next, bytes)
+                                   : stored_ahead(store, step, *next).map([&](double stored) {
+                                       return stored + static_cast<double>(bytes);
+                                     });
+  return ahead.map([&](double all) { return ballast_for(run->declaration, all); });
 }
 
 // Earlier releases kept room for a step in its own folder.

@@ -8,6 +8,7 @@ namespace tp {
 namespace {
 
 constexpr Duration kWaryFor = 30s;
+constexpr Duration kUnseenRoomIsScarceFor = 1h;  // Nothing shows that such a store has more room again.
 constexpr Duration kGapPatience = 200ms;  // One member's answer will do, and a run's packs wait for it.
 constexpr Duration kAllowancePoll = 20ms;
 constexpr Duration kBallastLookInterval = 2s;
@@ -56,15 +57,16 @@ Task<> StoreRoom::await_allowance(RunId run) {
 
 void StoreRoom::note_no_space() {
   was_full_ = true;
-  scarce_until_ = node_.loop.now() + kWaryFor;
+  lacked_room_ = node_.loop.now();
 }
 
 // True if a write has lately found no space, or the store is nearly full and a pack from each helper would
 // fill it.
 Task<bool> StoreRoom::room_is_scarce() {
-  if (node_.loop.now() < scarce_until_) co_return true;
+  if (node_.loop.now() < lacked_room_ + kWaryFor) co_return true;
   if (node_.loop.now() < ample_until_) co_return false;
   const std::optional<StoreSpace> space = co_await node_.in_store(Lane::kBulk, &Store::space);
+  if (!space && node_.loop.now() < lacked_room_ + kUnseenRoomIsScarceFor) co_return true;
   const bool is_ample = !space || space->free_bytes > kMostPackBytes * node_.directory.ring().size();
   if (is_ample) ample_until_ = node_.loop.now() + kReportPeriod;
   co_return !is_ample && is_tight(space);

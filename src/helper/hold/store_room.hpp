@@ -43,7 +43,7 @@ class StoreRoom {
   std::map<RunId, StepIndex> gaps_;    // The step for which each run last had packs of later ones held here.
   std::map<RunId, uint64_t> ballast_;  // What each run that does not move last relied on.
   Instant wary_until_;
-  Instant scarce_until_;
+  Instant lacked_room_ = Instant::min();
   Instant ample_until_;
   bool was_full_ = false;  // And the ballast for control files has not been seen whole since.
   bool uses_ballast_ = false;

@@ -1,7 +1,6 @@
 #include "helper/upkeep/share.hpp"
 
 #include "common/format/layout.hpp"
-#include "common/store/ballast.hpp"
 #include "common/store/run_folder.hpp"
 #include "helper/node/tidy.hpp"
 #include "helper/upkeep/accumulator.hpp"
@@ -206,14 +205,9 @@ Result<std::string> put_window_file(Store& store, const WindowName& window, cons
   const Digest digest = digest_of(std::as_bytes(std::span(pieces)));
   const std::string name = fmt::format("{:016x}{:016x}{}", digest.high, digest.low, suffix);
   const StepName step{window.target, window.index};
-  const auto put = [&] {
-    return RunFolder(store, step.run)
-        .put_leaving(layout::step_file(step.run, step.step, name), contents, window.leaves_free);
-  };
-  Result<> written = put();
-  // It is the next step of its run of windows.
-  if (!written && written.error().code == Code::kNoSpace && drop_step_ballast(store)) written = put();
-  return written.and_then([&] { return tidy_if_published(store, step); })
+  return RunFolder(store, step.run)
+      .put_leaving(layout::step_file(step.run, step.step, name), contents, window.leaves_free)
+      .and_then([&] { return tidy_if_published(store, step); })
       .and_then([&](bool published) { return published ? Result<>() : tidy_if_deleted(store, step); })
       .map([&] { return name; });
 }

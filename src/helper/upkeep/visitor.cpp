@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kLongestVisit = 5s;  // It begins no window after that, so that deletions have their turn.
 constexpr Duration kFirstPause = 10ms;
 constexpr Duration kLongestPause = 1s;
+constexpr Duration kLongestQueueing = 1s;  // The share ahead may hang in this helper's store.
 constexpr size_t kMostSharesAtOnce = 128;
 constexpr size_t kMostWindowsOfAnOwner = 4;
 constexpr int kMostProblems = 3;  // One helper's store may be at fault.
@@ -42,7 +43,7 @@ Visitor::Visitor(Node& node, UserMeter& users) : node_(node), users_(users) {
     scope_.spawn(visit(std::move(request), caller));
   });
   node_.rpc.serve<ComputeShare>(Access::kPoolKey, [this](ComputeShare request, const Caller& caller) {
-    if (node_.draining() || std::ranges::count(shares_, request.owner, &QueuedShare::owner) > 0)
+    if (node_.draining() || std::ranges::count(shares_, request.owner) > 0)
       return caller.reply(ComputeShare::Reply());
     scope_.spawn(compute(std::move(request), caller));
   });
@@ -133,9 +134,9 @@ Task<> Visitor::place(ComputeShare request, Spread& spread) {
 
 Task<> Visitor::compute(ComputeShare request, Caller caller) {
   Job job(node_, caller);
-  const auto place = shares_.insert(shares_.end(), {request.owner, &job});
-  while (place != shares_.begin() && !shares_.front().job->hangs() && !node_.draining())
-    co_await share_ended_.until(node_.loop.now() + kLongestPause);
+  const auto place = shares_.insert(shares_.end(), request.owner);
+  const Instant deadline = node_.loop.now() + kLongestQueueing;
+  while (place != shares_.begin() && node_.loop.now() < deadline) co_await share_ended_.until(deadline);
   if (place != shares_.begin()) {
     shares_.erase(place);
     co_return caller.reply(ComputeShare::Reply());

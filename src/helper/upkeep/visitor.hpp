@@ -17,10 +17,6 @@ class Visitor {
 
  private:
   struct Spread;
-  struct QueuedShare {
-    std::string owner;
-    const Job* job = nullptr;
-  };
 
   Task<> visit(VisitRun request, Caller caller);
   Task<Result<WindowResult>> spread(const WindowPlan& plan);
@@ -35,7 +31,7 @@ class Visitor {
   std::map<std::string, std::string> problems_;  // The last that was logged of each run.
   std::map<std::string, size_t> windows_;        // How many it spreads for each owner.
   // Only the first is computed, which bounds its memory and its cores. An owner has one, so they take turns.
-  std::list<QueuedShare> shares_;
+  std::list<std::string> shares_;
   Signal share_ended_{node_.loop};
   Scope scope_;
 };
