@@ -1,5 +1,6 @@
 """One user's slow windows hold up neither the expiry nor the windows of another."""
 
+import threading
 import time
 
 import numpy as np
@@ -36,3 +37,27 @@ def test_slow_windows_leave_turns_to_another_user(make_pool, connect, monkeypatc
         wait_until(lambda: steps_of("jet") == [1], 90, "the other user's window and expiry")
         assert len(begun) < 40
         pool.kill()
+
+
+def test_a_share_that_hangs_holds_up_no_window_of_another_user(make_pool, connect, monkeypatch):
+    hangs, ended = threading.Event(), threading.Event()
+
+    def hang_once(method, key):
+        if method == "PUT" and "slow." in key and ".pack" in key:
+            hangs.set()
+            ended.wait(60)
+
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", bucket.location)
+        bucket.before_answer = hang_once
+        try:
+            write_step(connect(pool.token("ann")).open("slow", writer=0, writers=1), 0, mean_over=1)
+            assert hangs.wait(30)
+            sim = connect(pool.token("bo")).open("jet", writer=0, writers=1)
+            for number in range(12):
+                write_step(sim, number, mean_over=1)
+            wait_until(lambda: "jet.over1" in tidepool.results(bucket.location), 20, "the first window")
+            tidepool.results(bucket.location)["jet.over1"].wait(11, timeout=20)
+        finally:
+            ended.set()
+            pool.kill()
