@@ -9,6 +9,8 @@
 **Fix.** Each later rule is copied to `expiry`, and marked as a copy. If the mark is gone, that file is the latest rule. So a pool that goes
 back to 0.3.0 finds the latest rule too.
 
-**Test.** `Visit.FollowsARuleThatRelease030HasSetLast`.
+A tester of this fix found that a damaged `expiry` then kept any new rule out. It is now replaced.
+
+**Tests.** `Visit.FollowsARuleThatRelease030HasSetLast` and `Order.ReplacesADamagedRule`.
 
 **Cost.** One more read in each visit to a run with several rules.

@@ -309,6 +309,14 @@ TEST(Order, ThatComesLateReachesNothingNewer) {
   EXPECT_EQ(run_in(store, kJet.by_name()).deleted(), false);
 }
 
+TEST(Order, ReplacesADamagedRule) {
+  InterruptedStore store = with_three_steps({}, {});
+  store.files["jet/0/expiry"] = Buffer(std::string("damaged"));
+  ASSERT_TRUE(set_expiry_of_run(store, kJet, {{.keep_last = 1}, 2}));
+  EXPECT_EQ(catch_up(store), "");
+  EXPECT_EQ(sight_of(run_in(store, kJet)), Sight({2}, false));
+}
+
 TEST(Order, ThatComesLateBringsNoRuleBack) {
   InterruptedStore store = with_three_steps({}, {});
   const RunRule slip{{.keep_last = 1}, 1};

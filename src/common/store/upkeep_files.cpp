@@ -56,12 +56,11 @@ Result<Expiry> propose_rule(Store& store, const RunId& run, const RunRule& rule)
   if (!won) return fail(won.error());
   const Expiry winner = won->replaced.value_or(*won);
   if (rule.changes == 1 || winner != rule.expiry) return winner;
-  return read_first_file(store, run)
-      .and_then([&](const FirstRule& first) {
-        return store.put(rule_key(run, 1),
-                         {wrap(FileKind::kExpiry, FirstRule{winner, first.replaced.value_or(first)})});
-      })
-      .map([&] { return winner; });
+  const Result<FirstRule> read = read_first_file(store, run);
+  if (!read && !is_damage(read.error())) return fail(read.error());
+  const FirstRule first = read.value_or(FirstRule());
+  const FirstRule copy{winner, first.replaced.value_or(first)};
+  return store.put(rule_key(run, 1), {wrap(FileKind::kExpiry, copy)}).map([&] { return winner; });
 }
 
 Result<> announce_new_rule(Store& store) { return store.put(kUpkeepChanged, {Buffer(random_name())}); }

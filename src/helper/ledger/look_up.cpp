@@ -172,7 +172,6 @@ Task<Result<>> let_go(Node& node, Members& members, RunId run) {
 
 Task<Result<>> take_epoch(Node& node, Members& members, RunId run, Epoch stored,
                           std::optional<RunEntry> entry) {
-  if (!node.directory.run(run)) members.go_by(run, stored);
   const Result<> is_ours = co_await check_ours(node, members, run, stored);
   if (!is_ours && is_ours.error().code == Code::kConflict)
     co_return co_await disown(node, run, is_ours.error());
