@@ -10,7 +10,7 @@
 That covers launches whose same machines open first. `test_so_is_one_that_two_living_launches_with_its_address_await` shows it.
 The tester's script now times out, since its ranks wait for the turn of one that is refused. With the turn passed on at exit, both launches fail and no step is mixed.
 
-**Cost.** After a launch that died before all its machines had opened the run, the next one's may wait up to 10 s, which is longer than the living are silent. Each machine makes up to four more reads of the store.
+**Cost.** After a launch that died before all its machines had opened the run, the next one's may wait up to 10 s, which is longer than the living are silent. `open` allows 15 s for that whatever its timeout: a tester found that a shorter one failed each launch in turn. Each machine makes up to four more reads of the store.
 
 **Left.** If machine 0 of one launch is followed by machine 1 of the other, the pool has heard exactly what one launch would say. Only a better mark can tell, and none of these serves:
 

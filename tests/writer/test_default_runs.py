@@ -91,7 +91,8 @@ def test_so_is_one_that_two_living_launches_with_its_address_await(shared_pool):
 def test_but_not_if_the_earlier_had_died(shared_pool):
     run(shared_pool, "successor", "start(2); put([0]); sim.flush(); os._exit(1)", **under_mpich(0, 2))
     with slow_rank(shared_pool, "successor", "start(2); put([0], value=2); pause()", **under_mpich(0, 2)):
-        assert_quiet(run(shared_pool, "successor", "start(2); put([0], 1, value=2)", **under_mpich(1, 2)))
+        late = "start(2, open_timeout=5); put([0], 1, value=2)"
+        assert_quiet(run(shared_pool, "successor", late, **under_mpich(1, 2)))
     assert published(shared_pool, "successor", 0)["u"][...].tolist() == [2] * 8
 
 

@@ -11,6 +11,7 @@ namespace tp {
 constexpr Duration kLaunchSpread = 10min;
 // Between two signs of life.
 constexpr Duration kLongestFindPause = 8s;
+constexpr Duration kSilenceOfTheEnded = kLongestFindPause + 2s;
 
 // A reading of a helper's stopwatch, which is never set. Only a helper with the same one can tell how long
 // ago it was: that helper, or another on its machine, until the machine restarts.
@@ -47,7 +48,8 @@ struct FoundRun {
       run;  // Empty while the newest run with the mark may or may not be this launch's.
   bool is_first =
       false;  // This machine began the run. It asks again and again, to show that the launch lives.
-  MSGPACK_DEFINE(run, is_first)
+  bool has_rival = false;  // It has no run only because an earlier launch may still live.
+  MSGPACK_DEFINE(run, is_first, has_rival)
 };
 
 // To any helper. It is safe to repeat.

@@ -10,14 +10,14 @@ constexpr Duration kStampPatience = 500ms;
 constexpr uint64_t kMostAgeMs = uint64_t{1} << 40;
 
 FoundRun found(const std::optional<PlacedRun>& placed) {
+  if (placed && placed->has_rival) return {.has_rival = true};
   return placed ? FoundRun{placed->run, placed->placing.is_first} : FoundRun();
 }
 
 // Before the machine's ranks were started. The time of day may have been set back.
 bool has_ended(const Rival& rival, const Stamp& present, Duration age_of_machine) {
   return std::abs(ms_between(rival.alive, present)) >
-         static_cast<double>(
-             to_ms(std::max<Duration>(age_of_machine, kLongestFindPause + 2 * kLaunchPatience)));
+         static_cast<double>(to_ms(std::max<Duration>(age_of_machine, kSilenceOfTheEnded)));
 }
 
 }  // namespace
@@ -54,7 +54,7 @@ void LaunchDesk::take(const FindRun& request, const Caller& caller) {
 Task<> LaunchDesk::look(Key key, FindRun request, Principal who) {
   const Result<std::optional<PlacedRun>> placed = co_await find(request, std::move(who));
   if (known_.size() >= kMostKnown) known_.clear();
-  if (placed && *placed) known_[key] = {**placed, Instant()};
+  if (placed && *placed && !(*placed)->has_rival) known_[key] = {**placed, Instant()};
   const Result<FoundRun> reply = placed.map(found);
   const auto waiting = waiting_.extract(key);
   for (const Caller& caller : waiting.mapped()) caller.reply(reply);
@@ -89,7 +89,7 @@ Task<Result<std::optional<PlacedRun>>> LaunchDesk::find(FindRun request, Princip
     }
     if (const Rival* rival = std::get_if<Rival>(&**answer)) {
       const Stamp now = co_await date(mark, rival->launch, rival->alive);
-      if (!has_ended(*rival, now, node_.loop.now() - began)) co_return std::nullopt;
+      if (!has_ended(*rival, now, node_.loop.now() - began)) co_return PlacedRun{.has_rival = true};
       evidence.ended_rival = rival->launch;
       continue;
     }

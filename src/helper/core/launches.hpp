@@ -20,7 +20,8 @@ struct Placing {
 struct PlacedRun {
   Placing placing;
   std::string run;
-  bool is_new = false;  // This request has given the launch its run.
+  bool is_new = false;     // This request has given the launch its run.
+  bool has_rival = false;  // In place of all that: see FoundRun.
 };
 
 // From the helper that has given a launch its run to the elders, so that late ranks find the run while the

@@ -37,7 +37,7 @@ Task<Result<FoundRun>> RunFinder::ask(const Declaration& declaration, const Star
 Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration timeout,
                          std::function<void(Result<std::string>)> done) {
   const Instant began = loop_.now();
-  const Instant deadline = began + timeout;
+  Instant deadline = began + timeout;
   Result<FoundRun> found = fail(Code::kTimeout, "no answer");
   while (loop_.now() < deadline) {
     Result<FoundRun> answer = co_await ask(declaration, starter, std::min(kFindTime, deadline - loop_.now()));
@@ -51,6 +51,8 @@ Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration time
                           to_string(declaration.id), kRemedy));
     }
     if (answer && answer->run) co_return done(*answer->run);
+    // To give up sooner would leave this launch short of a machine, and so a rival of the next.
+    if (answer && answer->has_rival) deadline = std::max(deadline, began + 3 * kSilenceOfTheEnded / 2);
     if (answer || !found) found = std::move(answer);
     co_await sleep(loop_, std::min(pause_at(loop_.now() - began), deadline - loop_.now()));
   }

@@ -68,10 +68,11 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   declaration.id.run = launch.run;
   auto checked = normalize(std::move(declaration));
   if (!checked) return fail(checked.error());
-  const Instant deadline = now() + options_.open_timeout;
+  Instant deadline = now() + options_.open_timeout;
   const Result<std::string> named = name_run(checked->id.name, launch);
   if (!named) return fail(named.error());
   checked->id.run = *named;
+  if (now() >= deadline) deadline = now() + options_.open_timeout;  // It has had to outwait another launch.
   const auto opened = wait_for_answer<Connection::OpenRun>(
       [&](auto done) { connection_.open(*checked, deadline - now(), done); });
   if (!opened) return fail(opened.error());
