@@ -44,6 +44,15 @@ def assert_stored(site, simulation, expected):
             np.testing.assert_array_equal(np.nan_to_num(stored), array, name)  # A hole reads as 0 from BP5.
 
 
+def assert_dumps_agree(site, path, script, **options):
+    dumps = []
+    for choose in lambda: site.use("BP5"), site.use_pool:
+        choose()
+        site.python(script, **options)
+        dumps.append(site.dump(path))
+    assert dumps[0] == dumps[1] != []
+
+
 def test_every_type_and_kind(site):
     dumps = []
     for choose in lambda: site.use("BP5"), site.use_pool:
@@ -104,6 +113,45 @@ def test_warpx_writes_and_openpmd_reads(site):
              "--inconfig", json.dumps({"adios2": {"engine": engine}}),
              "--outconfig", json.dumps({"iteration_encoding": "variable_based"}))
     assert_stored(site, "slab", arrays_in_bp5(site, "copy.bp5"))
+
+
+def test_a_value_may_be_put_twice_in_a_step(site):
+    assert_dumps_agree(site, "twice.bp", """
+with adios2.Stream(io, "twice.bp", "w") as file:
+    file.write("residual", np.array(0.5))
+    file.write("residual", np.array(0.25))""")
+
+
+def test_a_shape_may_grow_in_a_step(site):
+    assert_dumps_agree(site, "grown.bp", """
+with adios2.Stream(io, "grown.bp", "w") as file:
+    x = io.define_variable("x", np.ones(2), [2], [0], [2])
+    file.write(x, np.array([1.0, 2.0]))
+    x.set_shape([4])
+    x.set_selection([[2], [2]])
+    file.write(x, np.array([3.0, 4.0]))""")
+    assert published(site.pool, "grown", 0)["x"][...].tolist() == [1, 2, 3, 4]
+
+
+def test_all_ranks_may_append_to_a_file_that_one_rank_began(site):
+    assert_dumps_agree(site, "begun.bp", """
+import os
+from mpi4py import MPI
+def write(ranks, mode):
+    library = adios2.Adios("adios2.xml", ranks)
+    with adios2.Stream(library.declare_io("output"), "begun.bp", mode, ranks) as file:
+        file.write("u", np.ones(1), [ranks.size], [ranks.rank], [1])
+if MPI.COMM_WORLD.rank == 0:
+    write(MPI.COMM_SELF, "w")
+MPI.COMM_WORLD.Barrier()
+try:
+    write(MPI.COMM_WORLD, "a")
+except Exception as error:
+    os.write(2, str(error).encode())
+    os._exit(1)""", ranks=2)
+    published(site.pool, "begun", 1)
+    timeline = tidepool.results(site.pool.store).timeline("begun")
+    assert [timeline[number]["u"][...].tolist() for number in timeline.steps()] == [[1], [1, 1]]
 
 
 def test_random_calls(site):

@@ -36,10 +36,11 @@ def panel_of(simulation, fill):
         return text_of(page, "#step")
 
 
-def test_the_page_does_not_pass_off_level_0_as_a_refined_field(simulation):
+@pytest.mark.parametrize("options", [{}, {"pictures": True}], ids=["plain", "pictures"])
+def test_the_page_does_not_pass_off_level_0_as_a_refined_field(simulation, options):
     def fill(step):
-        step.put("u", np.ones((4, 4)), pictures=True)
-        step.put("u", np.full((2, 2), 503.25), (2, 2), (8, 8), level=1, pictures=True)
+        step.put("u", np.ones((4, 4)), **options)
+        step.put("u", np.full((2, 2), 503.25), (2, 2), (8, 8), level=1, **options)
 
     panel = panel_of(simulation, fill)
     assert re.findall(r"Level (\d).*?Maximum\s+(\S+)", panel, re.S) == [("0", "1"), ("1", "503.25")]
@@ -72,7 +73,7 @@ def test_the_page_counts_only_the_steps_that_are_kept(simulation):
         await_text(page, "#step-name", "Step 2")
         simulation.pool.run("rm", simulation.name, "--before", 2)
         assert results.steps() == [2]
-        wait_until(lambda: text_of(page, "#runs td.number").strip() == "1", what="a count of one step")
+        wait_until(lambda: text_of(page, "#runs td.number").strip() == "1", 6, "a count of one step")
 
 
 def test_the_page_names_one_missing_writer_in_the_singular(make_pool):

@@ -13,13 +13,17 @@ from support.sized_runs import MIB, Noise, random_words, steps_of, write_step
 from support.writing import published
 from usage.users import bytes_in
 
-VISIT_RUN = "<121>"
+FLUSH, VISIT_RUN = "<51>", "<121>"
 FAILS, HANGS = {"error": errno.EIO}, {"delay_s": 600}
 either_way = pytest.mark.parametrize("fault", [FAILS, HANGS], ids=["fails", "hangs"])
 
 
 def break_mount(site, helper, fault=FAILS):
     helper.shim.set(Call.ANY_FILE | Call.STAT, site.store, **fault)
+
+
+def fail_flushes(_site, helper):
+    helper.shim.set(Call.REQUEST, FLUSH, error=errno.EHOSTUNREACH)
 
 
 @either_way
@@ -59,17 +63,18 @@ def test_a_helper_whose_whole_folder_hangs_drains(make_site, connect):
     published(site, "jet", 0)
 
 
-def test_resends_do_not_keep_an_assembler_that_fails_in_office(make_site, connect):
+@pytest.mark.parametrize("strike, steps, seconds", [(break_mount, 4, 15), (fail_flushes, 12, 20)])
+def test_resends_do_not_keep_an_assembler_that_fails_in_office(make_site, connect, strike, steps, seconds):
     site = make_site(5)
     sim = connect(site.file).open("jet", writer=0, writers=1)
-    break_mount(site, site.ledger_members("jet")[0])
+    strike(site, site.ledger_members("jet")[0])
 
     def is_published_after_a_resend():
-        for number in range(4):
+        for number in range(steps):
             write_step(sim, number)
-        return len(steps_of(site)) == 4
+        return len(steps_of(site)) == steps
 
-    wait_until(is_published_after_a_resend, 15, "every step")
+    wait_until(is_published_after_a_resend, seconds, "every step")
 
 
 @either_way

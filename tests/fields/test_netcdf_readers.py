@@ -76,8 +76,9 @@ def test_cdo_weighs_a_timeline_by_the_bounds_of_its_static_grid(simulation):
 
     for number, run in enumerate("ab"):
         simulation.write([number], fill, run, time_units=DAYS)
-    alone, joined = means("--run", "a"), means("--timeline", "--field", "tas")
-    assert joined == 2 * alone
+    [alone] = means("--run", "a")
+    assert means("--timeline") == [alone, alone]
+    assert means("--timeline", "--field", "tas") == [alone, alone]
 
 
 def test_cdo_reads_a_timeline_whose_curvilinear_grid_changes(simulation):

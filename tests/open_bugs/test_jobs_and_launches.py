@@ -1,11 +1,14 @@
 """Jobs whose runs are mixed up."""
 
+import re
+
 import pytest
 
 import tidepool
 from open_bugs.expecting import expect, open_bug
+from support.launchers import MPICH
 from support.processes import wait_until
-from writer.ranks import PRELUDE, command, judged_job, run, slow_rank, under_mpich, under_srun
+from writer.ranks import PRELUDE, command, judged_job, launch, run, slow_rank, under_mpich, under_srun
 from writer.test_ways_out import program
 
 ONE_WRITER = """
@@ -56,9 +59,20 @@ worker.start(); worker.join(); sys.exit(worker.exitcode)""",
 @open_bug("no rank knows that the others will send no more")
 @pytest.mark.parametrize("name", UNSENT)
 def test_a_plain_launch_fails_for_a_block_that_is_never_sent(shared_pool, name):
-    statuses = {run(shared_pool, name, UNSENT[name], **under_srun(rank, 2)).returncode for rank in (1, 0)}
+    ranks = [run(shared_pool, name, UNSENT[name], **under_srun(rank, 2)) for rank in (1, 0)]
+    if name in ("named", "absent"):
+        assert re.search(rf"step 0 of {name}/\S+ is missing", ranks[-1].stderr)
+    statuses = {rank.returncode for rank in ranks}
     assert statuses <= {0, 120}
     expect(120 in statuses, "every rank passed")
+
+
+@open_bug("its ranks are not told how many they are")
+def test_a_plain_launch_under_pmi_port_fails_for_a_block_that_is_never_sent(shared_pool):
+    job = launch([*MPICH, "-pmi-port"], 2, shared_pool, "sizeless",
+                 "start(3); put([0], int(os.environ['PMI_ID']))", RANK=0)
+    assert "step 0 of sizeless/" in job.stderr
+    expect(job.returncode != 0, "every rank passed")
 
 
 @open_bug("a launch shows life only while a rank is connected")

@@ -156,4 +156,4 @@ def test_an_empty_plugin_folder_makes_only_the_first_step_wait(make_pool, tmp_pa
     assert set.intersection(*put_off) <= {"0"}
     # Only the first member tries a step before the helper that has learnt to see it through.
     assert sorted(map(len, put_off))[1] <= 3
-    assert min(seconds) < BACKUPS_WAIT_S, "each step has waited for a backup's turn"
+    assert np.median(seconds[1:]) < BACKUPS_WAIT_S, f"most steps have waited for a backup's turn: {seconds}"

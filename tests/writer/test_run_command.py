@@ -72,6 +72,12 @@ def test_but_not_in_a_job_that_the_command_has_submitted(shared_pool, tmp_path, 
     assert "mpi" in its_run.run and its_run.steps() == [0]
 
 
+def test_a_job_runs_if_tmpdir_does_not_exist(shared_pool, tmp_path):
+    assert job(*judged(), "true", TMPDIR=tmp_path / "no").returncode == 0
+    assert_quiet(run(shared_pool, "tmpless", "start(); put([0])", judged(), RANK=0, TMPDIR=tmp_path / "no"))
+    assert steps(shared_pool, "tmpless") == [[0]]
+
+
 def test_a_job_is_checked_if_tmpdir_does_not_exist(shared_pool, tmp_path):
     ended = run(shared_pool, "no tmp", "start(2); put([0])", judged(), RANK=0, TMPDIR=tmp_path / "no")
     assert ended.returncode == 120 and "block 1" in ended.stderr, ended.stderr

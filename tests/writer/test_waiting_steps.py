@@ -11,6 +11,7 @@ import tidepool
 from support.bucket import serve_bucket
 from support.sized_runs import KIB, MIB
 from support.writing import paused, published
+from writer.ranks import judged
 
 SEND_AGAIN = """
 import os, signal, sys, tidepool
@@ -68,8 +69,9 @@ def test_a_writer_may_finish_with_a_step_that_its_worker_wrote(shared_pool):
     assert tidepool.results(shared_pool.store)["workers"].state() == "finished"
 
 
-def test_an_exit_inside_a_step_does_not_lose_it_in_silence(shared_pool):
-    job = subprocess.run([sys.executable, "-c", """
+@pytest.mark.parametrize("under", [[], judged()], ids=["plain", "judged"])
+def test_an_exit_inside_a_step_does_not_lose_it_in_silence(shared_pool, under):
+    job = subprocess.run([*under, sys.executable, "-c", """
 import sys, tidepool
 with tidepool.connect(sys.argv[1]) as pool, pool.open("exited", writer=0, writers=1).step(0) as step:
     step.put("residual", 0.1)
