@@ -48,6 +48,7 @@ UNSENT = {
     "stride": "start(run='r'); put([0, 2, 4][rank::2])",
     "absent": "rank or (start(2), put([0], 0))",
     "vanished": "start(2); rank and os._exit(0); put([0], 0)",
+    "pmi-port": "start(3); put([0], int(os.environ['PMI_ID']))",
     "forked": program("worker", "put(range(2 - rank), rank)"),
     "spawned": f"""import multiprocessing
 text = {PRELUDE + "start(2); put(range(2 - rank), rank); pool.close()"!r}
@@ -59,20 +60,15 @@ worker.start(); worker.join(); sys.exit(worker.exitcode)""",
 @open_bug("no rank knows that the others will send no more")
 @pytest.mark.parametrize("name", UNSENT)
 def test_a_plain_launch_fails_for_a_block_that_is_never_sent(shared_pool, name):
-    ranks = [run(shared_pool, name, UNSENT[name], **under_srun(rank, 2)) for rank in (1, 0)]
-    if name in ("named", "absent"):
+    if name == "pmi-port":
+        ranks = [launch([*MPICH, "-pmi-port"], 2, shared_pool, name, UNSENT[name], RANK=0)]
+    else:
+        ranks = [run(shared_pool, name, UNSENT[name], **under_srun(rank, 2)) for rank in (1, 0)]
+    if name in ("named", "absent", "pmi-port"):
         assert re.search(rf"step 0 of {name}/\S+ is missing", ranks[-1].stderr)
     statuses = {rank.returncode for rank in ranks}
     assert statuses <= {0, 120}
     expect(120 in statuses, "every rank passed")
-
-
-@open_bug("its ranks are not told how many they are")
-def test_a_plain_launch_under_pmi_port_fails_for_a_block_that_is_never_sent(shared_pool):
-    job = launch([*MPICH, "-pmi-port"], 2, shared_pool, "sizeless",
-                 "start(3); put([0], int(os.environ['PMI_ID']))", RANK=0)
-    assert "step 0 of sizeless/" in job.stderr
-    expect(job.returncode != 0, "every rank passed")
 
 
 @open_bug("a launch shows life only while a rank is connected")
