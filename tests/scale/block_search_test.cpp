@@ -50,6 +50,7 @@ class SearchBehindAGap : public ::testing::Test {
     pool.scheduler.run_for(2s);
     Costs costs = pool.take_costs();
     // An accountant reads the quota of a user with an open run, whether or not anybody searches.
+    EXPECT_LE(costs.store_calls["read quota"], 2U);  // Once a second.
     status.store_calls = costs.of_store() - costs.store_calls["read quota"];
     EXPECT_LE(status.store_calls, kMembers * kCallsOfAMember);
     return status;
