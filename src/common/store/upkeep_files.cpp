@@ -38,8 +38,10 @@ struct FirstRule : Expiry {
 };
 
 Result<FirstRule> read_first_file(Store& store, const RunId& run) {
-  return store.read_all(rule_key(run, 1)).and_then([](const Buffer& bytes) {
-    return unwrap<FirstRule>(FileKind::kExpiry, bytes.span());
+  return store.read_all(rule_key(run, 1)).and_then([&](const Buffer& bytes) {
+    return unwrap<FirstRule>(FileKind::kExpiry, bytes.span()).map_error([&](const Error& error) {
+      return Error{error.code, fmt::format("{}: {}", rule_key(run, 1), error.message)};
+    });
   });
 }
 
