@@ -22,4 +22,4 @@ That makes the failure rarer, and does not prove it gone: a rank that begins afr
 **Tried without a clear gain.** The wider evidence of a quick link alone left 1 of 48 seeds over 2 s, against 2 of 48. Hedging helpers' unacknowledged second copies early as well was no better than noise, and would send bytes again on a full link.
 
 **A seed shows it again.** After other fixes had drawn the seeds anew, seed 98 of `--long-queue` added 2,057 ms. A private uplink asked the helper with 53 ms of delay for its prepare, so the commit was put off to the next attempt.
-That rank changes its values after each BUSY, and so had to queue once more. Not putting off a block whose values have changed before is the next thing to try. CI expects that seed to fail.
+That rank changes its values after each BUSY, and so had to queue once more. Not putting off a block whose values have changed before is the next thing to try. Later fixes drew the seeds anew once more, and all 120 now pass. That is no fix, and the bug has no test.

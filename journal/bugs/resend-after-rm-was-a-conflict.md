@@ -9,3 +9,6 @@
 **Test.** `test_a_seat_is_found_after_its_steps_are_deleted`, which had expected the conflict. It still does for a step whose digests are missing.
 
 **Cost.** `rm --before` reads each step's manifest, and writes a file for it. A full store goes without.
+
+**Still open,** found by the tester of the record. In a full store the first write of the digests fails, and the steps' files are deleted to make room. The second try needs the index that has gone with them.
+So a restarted job that sends those steps again gets a false conflict. Deleting the packs first and the index last should mend it. It has no test.
