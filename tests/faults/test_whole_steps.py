@@ -45,6 +45,9 @@ def test_the_whole_pool_is_killed_and_resumed(make_drill):
 
 def test_an_assembler_is_lost_with_a_plugin_and_the_store_in_s3(s3_server, make_drill, tmp_path):
     shutil.copy(BUILD / "plugins" / "profile.so", tmp_path)
+    (tmp_path / "new").mkdir()
+    (tmp_path / "new/.tidepool-store").touch()  # As after any `init --offline`.
+    s3_server.upload(tmp_path / "new")
     drill = make_drill(store=s3_server.location(), options=["--plugin-dir", tmp_path])
     drill.simulation(replace(AMR, plugins=("profile",), period_s=1)).spawn()
     drill.simulation(PARTICLES).spawn()
