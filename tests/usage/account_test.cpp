@@ -39,6 +39,22 @@ TEST(Account, ANewOneCountsWhatWaitsToBePacked) {
   EXPECT_EQ(account.used_bytes(), 160U);
 }
 
+TEST(Account, OneThatHasLookedAtTheStoreStillTakesOverTheCountOnce) {
+  Account account;
+  account.looked = kThen;
+  account.note_stored({100}, kThen);
+  const UserReport report{.held_bytes = 60, .heard = HeardOfQuota{500, 100, 500, 900, true}};
+  const auto used_at = [&](Instant now) {
+    account.note_stored({100}, now);
+    account.looked = now;
+    account.catch_up(*report.heard, now);
+    return account.answer(1, report, now).used_bytes;
+  };
+  EXPECT_EQ(used_at(kThen), 500U);
+  EXPECT_EQ(used_at(kThen + kReportPeriod), 500U);
+  EXPECT_EQ(used_at(kThen + kFreshFor), 160U);
+}
+
 TEST(Account, OneWithoutTheStoreGoesByWhatHelpersHaveHeard) {
   Account account;
   account.catch_up({.quota_bytes = 500, .stored_bytes = 100, .used_bytes = 400, .age_ms = 9000}, kThen);

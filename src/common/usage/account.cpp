@@ -65,10 +65,18 @@ void Account::catch_up(const HeardOfQuota& heard, Instant now) {
   expected_ = std::max(expected_, heard.used_bytes);
 }
 
+// It takes a report period to hear what all helpers hold, so until then the former accountant's count stands.
+void Account::take_over(const HeardOfQuota& heard, Instant now) {
+  if (!heard.is_recent || heard.used_bytes <= expected_) return;
+  expected_ = heard.used_bytes;
+  hears_all_ = now + kFreshFor;
+}
+
 // What all helpers may take unasked never adds up to more than is left of the quota. Each reports at two
 // thirds of its part, so that it has the next in time.
 Allowance Account::answer(uint64_t helper, const UserReport& report, Instant now) {
   if (now >= adds_up_at_) add_up(now);
+  if (report.heard && !reporters_.contains(helper)) take_over(*report.heard, now);
   Reporter& reporter = reporters_[helper];
   subtract(reporter);
   add(reporter = {now, report.held_bytes, 0, report.to_pack});

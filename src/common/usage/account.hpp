@@ -91,6 +91,7 @@ class Account {
     WaitingByRun waiting;
   };
 
+  void take_over(const HeardOfQuota& heard, Instant now);
   void add_up(Instant now);
   void add(const Reporter& reporter);
   void subtract(const Reporter& reporter);
@@ -102,7 +103,7 @@ class Account {
   std::optional<StoredBytes> stored_;
   uint64_t expected_ = 0;
   uint64_t seen_before_ = 0;             // Between the last two measurements, less what has been deleted.
-  Instant hears_all_ = Instant::min();   // After catch_up(), when every holder will have reported.
+  Instant hears_all_ = Instant::min();   // When every holder will have reported to a new accountant.
   Instant adds_up_at_ = Instant::min();  // Again, without helpers that have stopped reporting.
   std::map<uint64_t, Reporter> reporters_;
   Sums sums_;
