@@ -12,15 +12,16 @@ class MachineWatch:
     """Sleeps and syncs a byte, over and over, on the disk that all the helpers share."""
 
     def __init__(self, folder):
-        self._stalls = []
+        self._probes = []  # When each was due, and how much later it ended.
         self._stopping = threading.Event()
         self._thread = threading.Thread(target=self._watch, args=[folder / "probe"], daemon=True)
         self._thread.start()
 
     def __str__(self):
-        stalls = ", ".join(f"{took:.2f} s at {began:.2f}" for began, took in self._stalls) or "none"
+        stalls = ", ".join(f"{late:.2f} s at {due:.2f}" for due, late in self._probes if late > NOTABLE_S) or "none"
+        slow = sum(late for _, late in self._probes if late > PERIOD_S)
         return (f"load average {os.getloadavg()[0]:.0f} on {len(os.sched_getaffinity(0))} cores; "
-                f"stalls of the machine or its disk: {stalls}")
+                f"syncs of over {PERIOD_S} s took {slow:.1f} s in all; stalls of the machine or its disk: {stalls}")
 
     def close(self):
         self._stopping.set()
@@ -32,6 +33,5 @@ class MachineWatch:
             while not self._stopping.wait(PERIOD_S):
                 file.write(b"x")
                 os.fdatasync(file)
-                if (late := time.monotonic() - due) > NOTABLE_S:
-                    self._stalls.append((due, late))
+                self._probes.append((due, time.monotonic() - due))
                 due = time.monotonic() + PERIOD_S
