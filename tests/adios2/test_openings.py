@@ -273,7 +273,6 @@ def test_a_restart_with_a_file_for_each_step_keeps_the_earlier_files(site):
     expect(values_in(site, "files", 0) == [0, 1], "the first file is superseded")
 
 
-@open_bug("an attribute holds until the next value, and nothing can end it")
 def test_a_disputed_attribute_does_not_keep_its_earlier_value(site):
     site.use_pool()
     site.python("""
@@ -285,4 +284,4 @@ with adios2.Stream(io, "stale.bp", "w", MPI.COMM_WORLD) as file:
         io.remove_all_attributes()
         file.write_attribute("now", str(file.current_step() * (1 + MPI.COMM_WORLD.rank)))
 """, ranks=2, check=False)
-    expect(published(site.pool, "stale", 1).attributes.get("now") != "0", "step 1 has step 0's value")
+    assert "now" not in published(site.pool, "stale", 1).attributes

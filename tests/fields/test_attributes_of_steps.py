@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import xarray
 
 import tidepool
 from support.writing import published
@@ -60,7 +61,8 @@ def test_a_repeated_attribute_counts_in_each_step_that_gives_it(shared_pool):
             for number in range(3):
                 sims[0].step(number, attributes={"status": "ok"}).submit()
                 sims[1].step(number, attributes={"status": "diverged"} if number == 1 else None).submit()
-                assert published(shared_pool, "repeated", number).attributes == {"status": "ok"}
+                status = published(shared_pool, "repeated", number).attributes.get("status")
+                assert status == (None if number == 1 else "ok")
 
 
 def put_half(pool, name, writer, number, values, **options):
@@ -155,19 +157,22 @@ def test_a_moved_step_keeps_its_long_attribute(shared_pool):
     assert published(shared_pool, "moved", 3).attributes == {"deck": "y" * 300}
 
 
-class Stale(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=Stale, reason="a file of attributes cannot take one away")
-def test_a_disputed_attribute_does_not_read_as_the_step_before_had_it(shared_pool):
+def test_a_disputed_attribute_is_absent_until_a_step_gives_it_again(shared_pool):
     with pytest.raises(tidepool.InvalidBlock, match="disagree"), tidepool.connect(shared_pool.file) as client:
         for writer in 0, 1:
-            sim = client.open("stale", writer=writer, writers=2)
-            for number in 0, 1:
-                sim.step(number, attributes={"t": number * (1 + writer)}).submit()
-    if published(shared_pool, "stale", 1).attributes.get("t") == 0:
-        raise Stale
+            sim = client.open("stale", writer=writer, writers=2, attributes={"declared": 5})
+            for number, value in enumerate([5, writer, None, 5]):
+                def given(*names):
+                    return None if value is None else dict.fromkeys(names, value)
+
+                with sim.step(number, attributes=given("t", "declared") if number else given("t")) as step:
+                    step.put("u", np.ones(1), (writer,), (2,), attributes=given("missing_value"))
+    steps = [published(shared_pool, "stale", number) for number in range(4)]
+    both, mark = {"declared": 5, "t": 5}, {"missing_value": 5}
+    assert [step.attributes for step in steps] == [both, {}, {}, both]
+    assert [step["u"].attributes for step in steps] == [mark, {}, {}, mark]
+    with pytest.raises(tidepool.Error, match="missing_value"):
+        xarray.open_dataset(shared_pool.store / "stale", engine="tidepool")
 
 
 def test_a_writer_keeps_its_missing_value_when_it_connects_again(shared_pool):

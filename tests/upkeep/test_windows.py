@@ -359,3 +359,17 @@ def test_bad_wishes_are_refused(shared_pool, name, options, cause):
     plain = {"shape": (3,), "dtype": "float32", "blocks": 1, "lossless": True}
     with tidepool.connect(shared_pool.file) as client, pytest.raises(tidepool.Invalid, match=cause):
         client.open(name, fields={"u": Field(**plain | options), "v": Field(**plain)})
+
+
+def test_a_window_does_not_keep_an_attribute_that_its_steps_have_disputed(shared_pool):
+    with pytest.raises(tidepool.InvalidBlock, match="disagree"), tidepool.connect(shared_pool.file) as client:
+        for writer in 0, 1:
+            sim = client.open("disputed", writer=writer, writers=2)
+            for number, phase in enumerate([7, 7, writer, writer]):
+                with sim.step(number, attributes={"phase": phase}) as step:
+                    step.put("u", np.ones(1), (writer,), (2,), mean_over=2, attributes={"phase": phase})
+    windows = tidepool.results(shared_pool.store)["disputed.over2"]
+    wait_until(lambda: len(windows.steps()) == 2, what="both windows")
+    for number, phase in zip(windows.steps(), [7, None]):
+        step = windows[number]
+        assert step.attributes.get("phase") == step["u_mean"].attributes.get("phase") == phase

@@ -25,6 +25,9 @@ struct Attribute {
 
 using Attributes = std::map<std::string, Attribute>;
 
+// Among a step's changes, it takes an attribute away. No writer may give it.
+inline Attribute withdrawal() { return {.text = "withdrawn", .integers = {0}}; }
+
 // Empty if that attribute is absent, or is no text.
 inline std::string text_in(const Attributes& attributes, const std::string& name) {
   const auto found = attributes.find(name);

@@ -45,6 +45,8 @@ uint16_t newest_version(FileKind kind) {
     case FileKind::kRecord:
     case FileKind::kPackIndex:
     case FileKind::kManifest:
+    case FileKind::kEpoch:
+    case FileKind::kAttributes:
       return 2;
     default:
       return 1;

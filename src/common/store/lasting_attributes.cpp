@@ -65,20 +65,29 @@ Result<> take_wanted_from_packs(Store& store, const RunId& run, StepIndex step, 
 
 }  // namespace
 
+uint16_t AttributeChanges::format_version() const {
+  for (const auto& [owner, named] : attributes) {
+    if (std::ranges::count(named, withdrawal(), &Attributes::value_type::second) > 0) return 2;
+  }
+  return 1;
+}
+
 Result<AttributeChanges> decode_attribute_changes(StepIndex step, ByteSpan bytes) {
   Result<AttributeChanges> changes = unwrap<AttributeChanges>(FileKind::kAttributes, bytes);
   if (!changes) return changes;
   if (changes->earlier.size() > kMostAttributeLayers ||
       std::ranges::any_of(changes->earlier, [&](StepIndex earlier) { return earlier >= step; }))
     return fail(Code::kCorrupt, "it builds on impossible steps");
-  for (const auto& [owner, attributes] : changes->attributes) {
+  for (auto [owner, attributes] : changes->attributes) {
+    std::erase_if(attributes, [gone = withdrawal()](const auto& one) { return one.second == gone; });
     if (const Result<> sound = check_attributes(attributes); !sound)
       return fail(Error{Code::kCorrupt, sound.error().message});
   }
   return changes;
 }
 
-Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const StepAttributes& given) {
+Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const StepAttributes& given,
+                         bool are_all) {
   Result<AttributeHistory::Stack> stack;
   if (step > 0) stack = AttributeHistory(store, run).stack_at(step - 1);
   if (!stack) return fail(stack.error());
@@ -91,6 +100,10 @@ Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const S
     for (const auto& [name, value] : attributes) {
       const auto known = held[owner].find(name);
       if (known == held[owner].end() || known->second != value) changes.attributes[owner][name] = value;
+    }
+    for (const auto& [name, value] : held[owner]) {
+      if (are_all && !attributes.contains(name) && value != withdrawal())
+        changes.attributes[owner][name] = withdrawal();
     }
   }
   if (changes.attributes.empty()) return {};

@@ -1,6 +1,6 @@
-// An attribute that comes with a whole step holds until a later step gives another value. A step that changes
-// any leaves a file of its changes outside its own folder, where deleting steps does not reach. Every call
-// blocks.
+// An attribute that comes with a whole step holds until a later step gives another value or withdraws it. A
+// step that changes any leaves a file of its changes outside its own folder, where deleting steps does not
+// reach. Every call blocks.
 #pragma once
 
 #include "common/format/part.hpp"
@@ -13,13 +13,17 @@ struct AttributeChanges {
   std::vector<StepIndex> earlier;
   StepAttributes attributes;
   MSGPACK_DEFINE(earlier, attributes)
+
+  [[nodiscard]] uint16_t format_version() const;
 };
 
 // kCorrupt unless they can be those of this step.
 Result<AttributeChanges> decode_attribute_changes(StepIndex step, ByteSpan bytes);
 
 // Stores those that differ from what holds so far. The step before must be published, and this one not yet.
-Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const StepAttributes& given);
+// If they `are_all` that their owners have, the owners' others are withdrawn.
+Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const StepAttributes& given,
+                         bool are_all = false);
 
 // The values that these stand for, as far as the first `published` steps have them.
 Result<StepAttributes> recall_attributes(Store& store, const RunId& run, StepIndex published,
@@ -37,6 +41,7 @@ class AttributeHistory {
   };
   // The changes that make up the attributes of a published step.
   Result<Stack> stack_at(StepIndex step);
+  // With its withdrawals, which bear on declared attributes too.
   Result<StepAttributes> at(StepIndex step);
 
  private:

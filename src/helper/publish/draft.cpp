@@ -47,6 +47,11 @@ class Drafter {
     auto [kind, form] = total.form.first().second;
     if (const auto& other = total.value.dissent())
       return leave_out(fmt::format("the value of '{}'", form.name), total.value.first().first, other->first);
+    if (form.fill_value && total.without_fill) {
+      draft_.add_remark(
+          fmt::format("writer {} has stored field '{}' without its fill value, so its marks are data",
+                      *total.without_fill, form.name));
+    }
     WholeField field{std::exchange(form.name, {}), std::exchange(form.units, {}), kind, level};
     form.is_static &= draft_.manifest.step == 0;
     field.form = forms_.position_of(form);
@@ -72,6 +77,7 @@ class Drafter {
 
   void add(const std::string& owner, const std::string& name, const Testimony<AttributeWord>& attribute) {
     if (const auto& other = attribute.dissent()) {
+      draft_.index.attributes[owner][name] = withdrawal();
       return leave_out(fmt::format("attribute '{}'{}", name, owner.empty() ? "" : " of '" + owner + "'"),
                        attribute.first().first, other->first);
     }

@@ -38,6 +38,7 @@ void add_recalled(StepDraft& draft, StepAttributes values) {
       draft.index.attributes[owner].insert(values[owner].extract(name));
       continue;
     }
+    draft.index.attributes[owner][name] = withdrawal();
     draft.add_remark(fmt::format(
         "attribute '{}'{} repeats a value that the store no longer has, so the step is published without it",
         name, owner.empty() ? "" : " of '" + owner + "'"));
@@ -49,7 +50,7 @@ void add_recalled(StepDraft& draft, StepAttributes values) {
 void hold_against_marks(StepDraft& draft, const Procession::Marks& marks) {
   for (size_t at = 0; at < draft.index.marks.size(); ++at) {
     const FieldSpec& plain = draft.index.described.fields[at];
-    if (!marks.contains(plain.name)) continue;
+    if (!marks.contains(plain.name) || marks.at(plain.name) == withdrawal()) continue;
     const FieldSpec field = with_missing_value(plain, marks.at(plain.name));
     for (const auto& [known, seat] : draft.index.marks[at]) {
       if (known == missing_value_of(field) || !has_own_missing_value(field)) continue;

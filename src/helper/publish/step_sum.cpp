@@ -38,6 +38,17 @@ void end_range_at(StepSum& sum, std::string name) {
   sum.range.until = std::move(name);
 }
 
+// If they do, `kept` gets the fill value.
+bool agree_but_for_fill(FieldKind& kept, const FieldKind& other) {
+  const FieldKind& filled = kept.spec.fill_value ? kept : other;
+  FieldKind bare = kept.spec.fill_value ? other : kept;
+  if (bare.spec.fill_value || bare.spec.bound == BoundKind::kLossless) return false;
+  bare.spec.fill_value = filled.spec.fill_value;
+  if (!difference_between(bare, filled).empty()) return false;
+  kept = std::move(bare);
+  return true;
+}
+
 // If they agree, `kept` gets the best way to the value that either has.
 bool agree_on_attribute(AttributeWord& kept, AttributeWord& other) {
   if (kept.stand_in.digest != other.stand_in.digest) return false;
@@ -95,8 +106,9 @@ void StepSum::add(SummedPack pack) {
     FieldKind form{field.kind, sum.forms[field.form]};
     form.spec.name = field.name;
     form.spec.units = field.units;
-    total.form.add({seat, std::move(form)}, [](const FieldKind& one, const FieldKind& other) {
-      return difference_between(one, other).empty();
+    if (!form.spec.fill_value) total.without_fill = std::min(seat, total.without_fill.value_or(seat));
+    total.form.add({seat, std::move(form)}, [this](FieldKind& kept, const FieldKind& other) {
+      return difference_between(kept, other).empty() || (may_lack_fill && agree_but_for_fill(kept, other));
     });
     total.value.add({seat, std::exchange(field.value, {})}, std::equal_to<>());
     total.stats.merge(std::exchange(field.stats, {}));
@@ -123,7 +135,7 @@ void StepSum::add(SummedPack pack) {
 
 StepSum StepSum::next_range() const {
   const auto [names, arrays] = count_names_and_arrays(*this);
-  return {{*range.until, std::nullopt, range.most_bytes}, names, arrays};
+  return {{*range.until, std::nullopt, range.most_bytes}, names, arrays, may_lack_fill};
 }
 
 uint64_t StepSum::memory_to_draft() const {

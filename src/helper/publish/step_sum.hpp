@@ -56,6 +56,7 @@ struct FieldTotal {
   Testimony<FieldKind> form;
   Testimony<std::string> value;
   std::map<std::optional<double>, uint32_t> marks;  // Two at most, each with a seat that has cells.
+  std::optional<uint32_t> without_fill;             // The lowest seat whose form has no fill value.
   Stats stats;
   double error = 0;
   // Each with its pack's position. They have no statistics or values.
@@ -69,6 +70,7 @@ struct StepSum {
   NameRange range;
   size_t names_before = 0;  // In earlier ranges.
   uint64_t arrays_before = 0;
+  bool may_lack_fill = false;  // A lossy field's fill value need not come from every writer.
   std::vector<std::unique_ptr<const SummedPack>> packs;
   std::map<std::pair<std::string, uint32_t>, FieldTotal> fields;  // By name and level.
   std::map<AttributeName, Testimony<AttributeWord>> attributes;

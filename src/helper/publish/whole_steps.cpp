@@ -3,8 +3,10 @@
 #include <deque>
 
 #include "common/format/layout.hpp"
+#include "common/store/declarations.hpp"
 #include "common/store/lasting_attributes.hpp"
 #include "common/store/packed_parts.hpp"
+#include "common/store/results.hpp"
 #include "common/store/run_files.hpp"
 #include "common/store/step_numbers.hpp"
 #include "helper/hold/room_rule.hpp"
@@ -64,8 +66,20 @@ Result<StepDraft> draft_gathered(Store& store, const std::shared_ptr<Gathering>&
     }
     return {};
   };
-  Result<StepDraft> draft = draft_whole_step(gathering->run->declaration, gathering->step, gathering->parts,
-                                             gathering->sum, sum_packs);
+  const Declaration& declaration = gathering->run->declaration;
+  const auto draft_sum = [&] {
+    return draft_whole_step(declaration, gathering->step, gathering->parts, gathering->sum, sum_packs);
+  };
+  Result<StepDraft> draft = draft_sum();
+  if (draft && draft->fault) {
+    // Release 0.3.0 took a lossy field's `missing_value` without the fill value that later writers must add.
+    const Result<RunInfo> info = read_run_info(store, declaration.id);
+    if (!info && !is_damage(info.error())) draft = fail(info.error());
+    if (info && !info->knows_nesting) {
+      gathering->sum = {.range = {.most_bytes = kMostBytesOfARange}, .may_lack_fill = true};
+      draft = sum_packs(gathering->sum, 0).and_then(draft_sum);
+    }
+  }
   gathering->sum = {};
   gathering->packs.clear();
   gathering->parts.clear();
@@ -139,7 +153,8 @@ Task<Result<>> write_whole_step(Node& node, StepName step, StepDraft& draft) {
                 whole.has_static_fields());
   const bool has_attributes = !draft.index.attributes.empty();
   if (has_attributes)
-    node.in_store(written, Lane::kPublish, note_attributes, step.run, step.step, draft.index.attributes);
+    node.in_store(written, Lane::kPublish, note_attributes, step.run, step.step, draft.index.attributes,
+                  false);
   const auto finishing = std::make_shared<StepDraft>(
       StepDraft{.manifest = std::move(draft.manifest), .index = std::move(draft.index)});
   const std::string name =

@@ -31,7 +31,7 @@ class WindowDrafter {
     if (namesake != outputs_.end() && namesake->first.first == field.name &&
         namesake->second.field.is_static != field.is_static)
       return;
-    if (!attributes.empty()) index_.attributes[field.name] = std::move(attributes);
+    index_.attributes[field.name] = std::move(attributes);
     std::ranges::sort(result.blocks, {}, [](const StoredBlock& block) { return block.box.first(); });
     const std::pair key(field.name, level);
     outputs_.try_emplace(key, Output{std::move(field), kind, std::move(result)});
@@ -156,7 +156,7 @@ Result<bool> publish_window(Store& store, const WindowPlan& plan, WindowResult r
         manifest.files.back() = name;
         return note_step_number(store, run, step, plan.number, manifest.whole->has_static_fields());
       })
-      .and_then([&] { return note_attributes(store, run, step, attributes); })
+      .and_then([&] { return note_attributes(store, run, step, attributes, true); })
       .and_then([&] { return put_window_file(store, plan.name, {encode_manifest(manifest)}, ".draft"); })
       .and_then([&](const std::string& file) {
         const Deed deed{Deed::kAddWindow, run, plan.owner, {step, step + 1}, file};

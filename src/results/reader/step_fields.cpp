@@ -176,7 +176,10 @@ Result<std::vector<const FieldResult*>> StepFields::load(Store& store, std::span
 StepFields StepFields::with(const StepAttributes& attributes) const {
   const auto add = [&](const std::string& owner, Attributes& to) {
     if (!attributes.contains(owner)) return;
-    for (const auto& [name, value] : attributes.at(owner)) to[name] = value;
+    for (const auto& [name, value] : attributes.at(owner)) {
+      to.erase(name);
+      if (value != withdrawal()) to.emplace(name, value);
+    }
   };
   StepFields described = *this;
   Declaration declaration = *declaration_;
