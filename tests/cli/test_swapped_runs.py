@@ -123,10 +123,7 @@ def test_close_spares_an_archived_namesake_while_the_store_is_down(pool, tmp_pat
     assert list(tidepool.results(pool.file).run("jet", "r").wait(0, timeout=60)["u"][:]) == [0, 0]
 
 
-@pytest.mark.parametrize("killed", [
-    pytest.param("while the run is open", marks=pytest.mark.xfail(
-        strict=True, raises=tidepool.Conflict, reason="its fellows keep the abandoned attempt's tombstones")),
-    "after it has left"])
+@pytest.mark.parametrize("killed", ["while the run is open", "after it has left"])
 def test_a_helper_that_knows_an_abandoned_attempt_leaves_a_restored_run_alone(make_pool, tmp_path, killed):
     pool = make_pool(4, "--idle-time", 2)
     home = pool.store / "jet/r"

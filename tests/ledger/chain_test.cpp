@@ -51,6 +51,19 @@ TEST_F(Chain, OneOfTwoPoolsGetsAParkedRun) {
   EXPECT_EQ(recall_run(files, id, second)->ledger.number, 2);
 }
 
+TEST_F(Chain, AnOpeningOfThisReleaseHasNoEpochWithoutItsId) {
+  resume();
+  put_away(EpochKind::kParked);
+  Epoch abandoned = successor_of(next(EpochKind::kOpen, first), EpochKind::kOpen, false);
+  abandoned.opened_id = {};  // As 0.3.0 wrote it.
+  Epoch opening = next(EpochKind::kOpen, first);
+  opening.opened_id = opening.id;
+  run.ledger = create_epoch(files, run, opening).value();
+  EXPECT_EQ(lineage_of(files, id, abandoned).value(), Lineage::kAbandoned);
+  EXPECT_FALSE(abandoned.outranks(run.ledger));
+  EXPECT_EQ(lineage_of(files, id, next(EpochKind::kOpen, first)).value(), Lineage::kOwn);
+}
+
 TEST_F(Chain, ASnapshotDecidesNothing) {
   resume();
   ASSERT_TRUE(write_snapshot(files, id, 2, {}));

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "helper/ledger/chain.hpp"
+#include "helper/ledger/doubts.hpp"
 #include "helper/ledger/look_up.hpp"
 #include "helper/ledger/placement.hpp"
 #include "helper/ledger/tombstones.hpp"

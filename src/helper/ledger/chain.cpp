@@ -98,6 +98,61 @@ Result<bool> has_lost_links(Store& store, const RunId& run, uint64_t highest, co
       });
 }
 
+// A snapshot is durable before its link is decided, and stays.
+Result<bool> lacks_parking(Store& store, const RunId& run, const Epoch& epoch) {
+  if (!epoch.parked() || epoch.snapshot == 0 || epoch.id == ConfigId{}) return false;
+  const std::string snapshot = layout::ledger(run, epoch.snapshot);
+  for (const std::string& key : {snapshot, aside(run, snapshot), layout::epoch(run, epoch.number)}) {
+    if (const Result<bool> found = has_file(store, key); found != false) return found.map(std::logical_not());
+  }
+  return true;
+}
+
+Result<bool> is_of_another_copy(Store& store, const RunId& run, const Epoch& epoch, const Opening& opening) {
+  return is_earlier_copy(store, run, opening).and_then([&](bool is_copy) {
+    return is_copy ? true : lacks_parking(store, run, epoch);
+  });
+}
+
+// Moves a link that is aside to where no chain is read from.
+Result<> abandon_link(Store& store, const RunId& run, const Epoch& link) {
+  const std::string key = fmt::format("{}/abandoned/{:012}-{:016x}", layout::run_folder(run), link.number,
+                                      static_cast<uint64_t>(link.id));
+  return store.put(aside(run, key), {wrap(FileKind::kEpoch, link)}).and_then([&] {
+    return store.remove(aside(run, layout::epoch(run, link.number)));
+  });
+}
+
+// The highest link that is aside, for a folder that is in place. A helper that restarts repeats links that
+// another copy of the folder has taken with it, like all else of that ledger. Those must not bar this one.
+Result<Epoch> highest_link_aside(Store& store, const RunId& run, const Epoch& head) {
+  const std::string folder = aside(run, layout::epoch_folder(run));
+  Result<Epoch> last = highest_link(store, folder);
+  if (!last || last->number <= head.number) return last;
+  const Result<bool> is_needed =
+      lineage_of(store, run, *last)
+          .and_then([&](Lineage lineage) {
+            return lineage != Lineage::kAbandoned
+                       ? true
+                       : has_file(store, aside(run, layout::ledger(run, last->number)));
+          })
+          .and_then([&](bool so_far) { return so_far ? true : has_files_aside(store, run); });
+  if (is_needed != false) return is_needed.and_then([&](bool /*it_is*/) { return last; });
+  const auto links = list_numbered(store, folder);
+  if (!links) return fail(links.error());
+  for (const auto& [number, size] : *links) {
+    const Result<Epoch> link =
+        read_file<Epoch>(store, aside(run, layout::epoch(run, number)), FileKind::kEpoch);
+    const Result<> moved =
+        link.and_then([&](const Epoch& one) { return lineage_of(store, run, one); })
+            .and_then([&](Lineage lineage) {
+              return lineage == Lineage::kAbandoned ? abandon_link(store, run, *link) : Result<>();
+            });
+    if (!moved && !is_damage(moved.error())) return fail(moved.error());
+  }
+  return highest_link(store, folder);
+}
+
 // Readers and listings go by these. The snapshot may have been written while the folder was away.
 Result<> mark_stored(Store& store, const RunId& run, const Result<RunInfo>& info, const Epoch& epoch) {
   RunFolder folder(store, run);
@@ -168,7 +223,8 @@ Result<StoredRun> read_run(Store& store, const RunId& run) {
     stored.head = std::move(*head);
     if (stored.head.kind == EpochKind::kClosed || stored.head.number == 0) return stored;
   }
-  Result<Epoch> later = highest_link(store, aside(id, layout::epoch_folder(id)));
+  Result<Epoch> later = stored.is_removed() ? highest_link(store, aside(id, layout::epoch_folder(id)))
+                                            : highest_link_aside(store, id, stored.head);
   if (!later) return fail(later.error());
   if (!stored.is_removed()) {
     const Result<bool> is_anothers = is_earlier_copy(store, id, later->opening());
@@ -203,7 +259,30 @@ Result<bool> is_earlier_copy(Store& store, const RunId& run, const Opening& open
                  : has_lost_links(store, run, links.rbegin()->first, opening).map(std::logical_not());
     });
   }
+  // A pool of 0.3.0 may have added a link to an opening of a later release.
+  if (foreign == true && opening.id == ConfigId{}) {
+    foreign = highest_link(store, layout::epoch_folder(run)).map([&](const Epoch& head) {
+      return head.opening() != opening;
+    });
+  }
   return !foreign && is_damage(foreign.error()) ? false : foreign;
+}
+
+// The folder is looked for last too, since one that has left lacks everything.
+Result<Lineage> lineage_of(Store& store, const RunId& run, const Epoch& epoch) {
+  const auto if_in_place = [&](Lineage lineage) -> Result<Lineage> {
+    const Result<RunInfo> info = read_run_info(store, run);
+    if (!info && !is_damage(info.error())) return fail(info.error());
+    return !info && info.error().code == Code::kNotFound ? Lineage::kUnknown : lineage;
+  };
+  if (Result<Lineage> first = if_in_place(Lineage::kOwn); first != Lineage::kOwn) return first;
+  return is_of_another_copy(store, run, epoch, epoch.opening()).and_then([&](bool is_copy) {
+    return is_copy ? if_in_place(Lineage::kAbandoned) : Lineage::kOwn;
+  });
+}
+
+Result<Epoch> read_head(Store& store, const RunId& run) {
+  return highest_link(store, layout::epoch_folder(run));
 }
 
 Error earlier_copy_error(const RunId& run) {
@@ -242,7 +321,7 @@ Result<> record_epoch(Store& store, const RunId& run, const Epoch& epoch) {
 Result<> record_link(Store& store, const RunId& run, const Epoch& epoch, const Opening& opening) {
   const Result<RunInfo> info = read_run_info(store, run);
   if (!info && !is_damage(info.error())) return fail(info.error());
-  const Result<bool> is_copy = info ? is_earlier_copy(store, run, opening) : false;
+  const Result<bool> is_copy = info ? is_of_another_copy(store, run, epoch, opening) : false;
   if (!is_copy) return fail(is_copy.error());
   const bool is_away = *is_copy || (!info && info.error().code == Code::kNotFound);
   const std::string home = layout::epoch(run, epoch.number);
@@ -256,8 +335,11 @@ Result<> record_link(Store& store, const RunId& run, const Epoch& epoch, const O
   if (epoch.id == ConfigId{}) return {};  // The start of a chain has no link.
   RunFolder folder(store, run);
   const Result<Epoch> there = read_file<Epoch>(folder, key, FileKind::kEpoch);
-  if (there) return folder.sync(folder_of(key)).map_error(try_again_if_removed);
-  if (!is_damage(there.error())) return fail(try_again_if_removed(there.error()));
+  if (there && (!is_away || there->id == epoch.id))
+    return folder.sync(folder_of(key)).map_error(try_again_if_removed);
+  if (there && *is_copy) return {};  // That one may be of the folder which is in place.
+  if (const Result<> moved = there ? abandon_link(store, run, *there) : Result<>(); !moved) return moved;
+  if (!there && !is_damage(there.error())) return fail(try_again_if_removed(there.error()));
   const auto put = [&](const std::string& place) {
     return store.put(place, {wrap(FileKind::kEpoch, epoch)});
   };

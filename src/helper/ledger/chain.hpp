@@ -23,6 +23,16 @@ Result<StoredRun> read_run(Store& store, const RunId& run);
 Result<bool> is_earlier_copy(Store& store, const RunId& run, const Opening& opening);
 Error earlier_copy_error(const RunId& run);
 
+// How an epoch stands to the folder that is in the run's place.
+enum class Lineage : uint8_t {
+  kOwn,
+  kAbandoned,  // The folder comes from a copy that was made before the epoch's opening, or its parking.
+  kUnknown,    // There is no folder.
+};
+Result<Lineage> lineage_of(Store& store, const RunId& run, const Epoch& epoch);
+// The highest link in that folder.
+Result<Epoch> read_head(Store& store, const RunId& run);
+
 // kConflict if `head` has members in a pool of another name.
 Result<> check_pool(const RunId& run, const Epoch& head, const PoolName& pool);
 // The run as the store has it. kNotFound if it was never declared, and kConflict if another pool has it.

@@ -2,12 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/async/side_by_side.hpp"
 #include "common/env/address.hpp"
 #include "common/store/results.hpp"
 #include "helper/ledger/ask_members.hpp"
-#include "helper/ledger/bequest.hpp"
 #include "helper/ledger/chain.hpp"
+#include "helper/ledger/doubts.hpp"
 #include "helper/ledger/placement.hpp"
 
 namespace tp {
@@ -134,31 +133,6 @@ Task<bool> has_its_votes(Node& node, RunRef run) {
   co_return (holding > 0 || has_living_member(node.directory, epoch)) && lacking <= epoch.failures;
 }
 
-Task<Result<>> give_up_copy(Node& node, Members& members, std::shared_ptr<Member> member) {
-  const CopyLife& life = member->life();
-  if (member->holds_votes() && life.stage == CopyStage::kSealed && !life.accepted) {
-    LedgerState state = member->state(UINT64_MAX);
-    LedgerPart copy{.run = member->run(),
-                    .epoch = member->epoch(),
-                    .published = state.published,
-                    .votes = std::move(state.votes),
-                    .last = state.last};
-    copy.visits = member->roster().visits();
-    const Result<> left = co_await node.in_store(Lane::kControl, bequeath, node.self.id, std::move(copy));
-    if (!left) co_return left;
-  } else if (member->acceptor().has_votes()) {
-    spdlog::warn("dropping the votes of {}, which has been removed from the store", to_string(member->run()));
-  }
-  members.handle(member, copy_event::Released{});
-  co_return Result<>();
-}
-
-Result<bool> has_another_copy(Store& store, const RunId& run, const Opening& opening) {
-  const Result<RunInfo> info = read_run_info(store, run);
-  if (!info) return is_damage(info.error()) ? Result<bool>(false) : fail(info.error());
-  return is_earlier_copy(store, run, opening);
-}
-
 // Its folder may be put back, so a helper keeps its votes for as long as it stays.
 Task<Result<>> let_go(Node& node, Members& members, RunId run) {
   for (const std::shared_ptr<Member>& member : members.of_run(run)) {
@@ -170,8 +144,26 @@ Task<Result<>> let_go(Node& node, Members& members, RunId run) {
   co_return co_await disown(node, std::move(run), std::move(why));
 }
 
+// A ledger that is at work goes on, whatever is put in its folder's place. Any other epoch that this helper
+// remembers gives way to a restored folder.
+Task<Result<>> check_later_epoch(Node& node, Members& members, RunId run, Epoch stored) {
+  const RunRef entry = node.directory.run(run);
+  const std::optional<Epoch> known = members.newest(run);
+  if (!known || known->id == stored.id || known->number < stored.number || (entry && !known->parked()))
+    co_return Result<>();
+  const Result<Lineage> lineage = co_await node.in_store(Lane::kControl, lineage_of, run, *known);
+  if (lineage != Lineage::kAbandoned) co_return lineage.map([](Lineage /*other*/) {});
+  members.go_by(run, stored);
+  const RunRef now = node.directory.run(run);
+  if (!now || now->ledger.id != known->id || !known->parked()) co_return Result<>();
+  Error why{Code::kUnavailable, "its folder has been restored from a backup"};
+  co_return co_await disown(node, std::move(run), std::move(why));
+}
+
 Task<Result<>> take_epoch(Node& node, Members& members, RunId run, Epoch stored,
                           std::optional<RunEntry> entry) {
+  const Result<> is_own_chain = co_await check_later_epoch(node, members, run, stored);
+  if (!is_own_chain) co_return is_own_chain;
   const Result<> is_ours = co_await check_ours(node, members, run, stored);
   if (!is_ours && is_ours.error().code == Code::kConflict)
     co_return co_await disown(node, run, is_ours.error());
@@ -276,19 +268,11 @@ Task<> ask_for_own_ledgers(Node& node) {
   }
 }
 
-Task<> settle_doubts(Node& node, Members& members) {
-  constexpr size_t kLooksAtOnce = 8;
-  const Copies copies = members.doubted();
-  const auto settle = [&](size_t index) -> Task<> {
-    const std::shared_ptr<Member>& copy = copies[index];
-    if (copy->decided() == nullptr) co_return;
-    const Result<bool> is_abandoned =
-        co_await node.in_store(Lane::kControl, has_another_copy, copy->run(), copy->decided()->opening());
-    if (is_abandoned == false) members.trust(*copy);
-    if (is_abandoned == true && node.draining() && std::ranges::count(members.doubted(), copy) > 0)
-      co_await give_up_copy(node, members, copy);
-  };
-  co_await side_by_side(node.loop, copies.size(), kLooksAtOnce, settle);
+Task<Result<>> replace_hint(Node& node, RunEntry run) {
+  const RunRef hint = node.directory.hint(run.declaration.id);
+  run.is_to_close = false;
+  run.modified = hint ? hint->modified : 0;
+  return put_hint(node, std::move(run));
 }
 
 Task<Result<>> post_hint(Node& node, RunId run) {

@@ -37,13 +37,10 @@ WhichNameMe::Reply runs_naming(const Node& node, const Members& members, const H
 // For a drainer. If it has restarted, its disk may have lost all trace of a ledger that needs its answer.
 Task<> ask_for_own_ledgers(Node& node);
 
-// Trusts the doubted copies whose chain the store has. The others stay until the helper drains, since their
-// folders may be put back.
-Task<> settle_doubts(Node& node, Members& members);
-
 // Makes etcd's hint name the directory's epoch, notes in it that the run is to be closed, or removes it. Each
 // succeeds if the hint has changed meanwhile.
 Task<Result<>> post_hint(Node& node, RunId run);
+Task<Result<>> replace_hint(Node& node, RunEntry run);  // Even by an epoch with a lower number.
 Task<Result<>> ask_to_close(Node& node, RunRef hint);
 Task<Result<>> remove_hint(Node& node, RunRef hint);
 

@@ -4,6 +4,7 @@
 
 #include "common/async/side_by_side.hpp"
 #include "common/format/envelope.hpp"
+#include "helper/ledger/lineage.hpp"
 #include "helper/node/read_entry.hpp"
 
 namespace tp {
@@ -12,13 +13,6 @@ namespace {
 // To free a large ledger or a wide step at once would hold up every vote.
 Task<> free_by_degrees(Loop& loop, Acceptor spent) {
   while (spent.shed(Acceptor::kRegistersAtOnce)) co_await sleep(loop, 1ms);
-}
-
-// False if the copy would outrank the epoch, and is not known to be of its chain.
-bool fits(const Member& copy, const Epoch& epoch) {
-  const Epoch* known = copy.decided();
-  return known == nullptr || known->number < epoch.number || known->opening().may_be(epoch.opening()) ||
-         copy.epoch().opening().may_be(epoch.opening());
 }
 
 }  // namespace
@@ -76,9 +70,9 @@ Task<> Members::recover() {
   node_.count("ledgers_recovered", members_.size());
   recovered_ = true;
   for (const std::shared_ptr<Member>& member : all()) {
-    if (member->standing() != Standing::kIntact) doubt(*member);
-    if (const RunRef entry = node_.directory.run(member->run()))
-      trust_those_fitting(member->run(), entry->ledger);
+    const Epoch* known = member->standing() != Standing::kIntact ? member->decided() : nullptr;
+    if (known != nullptr && known->opening().is_resumption()) doubt(*member);
+    if (const RunRef entry = node_.directory.run(member->run())) go_by(member->run(), entry->ledger);
   }
   for (const std::shared_ptr<Member>& member : all()) {
     if (member->standing() != Standing::kIntact) handle(member, copy_event::Stopped{});
@@ -162,7 +156,7 @@ Copies Members::of_run(const RunId& run) const {
 std::optional<Epoch> Members::newest(const RunId& run) const {
   const RunRef entry = node_.directory.run(run);
   std::optional<Epoch> own = newest_on_disk(run);
-  return entry && (!own || own->number <= entry->ledger.number) ? entry->ledger : own;
+  return entry && (!own || !own->outranks(entry->ledger)) ? entry->ledger : own;
 }
 
 std::optional<Epoch> Members::newest_on_disk(const RunId& run) const {
@@ -189,8 +183,7 @@ void Members::handle(const std::shared_ptr<Member>& member, const CopyEvent& eve
 }
 
 void Members::doubt(const Member& copy) {
-  if (copy.decided() != nullptr && copy.decided()->opening().is_resumption())
-    doubted_.emplace(copy.run(), copy.config());
+  if (doubted_.emplace(copy.run(), copy.config()).second) notify(copy.run());
 }
 
 void Members::trust(const Member& copy) {
@@ -206,8 +199,9 @@ void Members::trust_those_fitting(const RunId& run, const Epoch& epoch) {
 void Members::go_by(const RunId& run, const Epoch& epoch) {
   for (const std::shared_ptr<Member>& copy : of_run(run)) {
     if (fits(*copy, epoch)) continue;
+    // Its fellows may take it to have heard that its epoch is over, so it is no witness any more.
+    if (epoch.outranks(latest_of(*copy))) copy->handle(member_event::Unlisted{});
     doubt(*copy);
-    notify(run);
   }
   trust_those_fitting(run, epoch);
 }
@@ -219,10 +213,20 @@ Copies Members::doubted() const {
 }
 
 void Members::learn(const RunId& run, const Epoch& epoch) {
+  if (is_ruled_out(run, epoch)) return;
   trust_those_fitting(run, epoch);
   const copy_event::Learned event{epoch};
-  for (const std::shared_ptr<Member>& member : of_run(run)) handle(member, event);
+  for (const std::shared_ptr<Member>& member : of_run(run)) {
+    if (fits(*member, event.epoch)) handle(member, event);
+  }
   node_.directory.learn(run, event.epoch);
+  if (const RunRef entry = node_.directory.run(run); entry && entry->ledger.id == event.epoch.id)
+    go_by(run, entry->ledger);
+}
+
+bool Members::is_ruled_out(const RunId& run, const Epoch& epoch) const {
+  const RunRef entry = node_.directory.run(run);
+  return entry && entry->ledger.rules_out(epoch);
 }
 
 void Members::follow_directory(const RunId& run) {

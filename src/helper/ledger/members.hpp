@@ -52,15 +52,17 @@ class Members {
 
   // A run's folder may be restored from a backup, and its chain then go on with numbers that were used
   // before. So a copy from another opening than the epoch that the pool goes by, or from the disk, is doubted
-  // until something shows its chain to be the run's. Meanwhile of_run() leaves it out, and it teaches nobody.
+  // until something shows its chain to be the run's. Meanwhile of_run() leaves it out: it teaches nobody, and
+  // keeps its votes.
   void go_by(const RunId& run, const Epoch& epoch);
   [[nodiscard]] Copies doubted() const;
+  void doubt(const Member& copy);
   void trust(const Member& copy);
 
   [[nodiscard]] Instant started() const { return started_; }
 
  private:
-  void doubt(const Member& copy);
+  [[nodiscard]] bool is_ruled_out(const RunId& run, const Epoch& epoch) const;
   void trust_those_fitting(const RunId& run, const Epoch& epoch);
   Task<> recover();
   Task<> recover_entry(Journal::EntryId entry);

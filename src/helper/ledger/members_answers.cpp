@@ -75,8 +75,10 @@ void Members::on_seal(const Seal& request, const Caller& caller) {
   if (const Result<> known = check_driver(request.ballot.proposer); !known)
     return caller.refuse(known.error());
   learn(request.run, request.epoch);
-  if (std::optional<Epoch> later = newest(request.run); later && later->number > request.epoch.number)
+  if (std::optional<Epoch> later = newest(request.run); later && later->outranks(request.epoch))
     return caller.reply(LedgerState{.newest = std::move(later)});
+  if (is_ruled_out(request.run, request.epoch) || (member && member->life().is_over()))
+    return caller.refuse({Code::kUnavailable, "the store has yet to show which copy of the run it has"});
   if (!member) member = add({request.run, request.epoch}, Standing::kWiped);
   handle(member, copy_event::Promise{request.ballot});
   LedgerState state = member->state(0);

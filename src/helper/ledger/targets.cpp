@@ -87,6 +87,7 @@ bool Targets::are_members_of(const Epoch& epoch) const {
 
 Epoch Targets::with_members(Epoch next) const {
   next.id = ConfigId{node_.loop.random()};
+  if (next.opened == next.number) next.opened_id = next.id;
   next.members = found_;
   next.failures = failures_;
   return next;

@@ -120,14 +120,14 @@ void Directory::tell_of(const RunId& id) {
 void Directory::learn(RunEntry run) {
   const RunId id = run.declaration.id;
   RunRef& known = runs_[id];
-  if (known && known->ledger.number >= run.ledger.number) return;
+  if (known && !run.ledger.outranks(known->ledger)) return;
   known = std::make_shared<const RunEntry>(std::move(run));
   tell_of(id);
 }
 
 void Directory::learn(const RunId& id, const Epoch& epoch) {
   const RunRef known = run(id);
-  if (!known || known->ledger.number >= epoch.number) return;
+  if (!known || !epoch.outranks(known->ledger)) return;
   RunEntry later = *known;
   later.ledger = epoch;
   learn(std::move(later));
@@ -205,9 +205,12 @@ void Directory::apply_run(const KvChange& change) {
   if (!change.value) return drop_hint(run_in(change.key));
   std::optional<RunEntry> entry = parse<RunEntry>(change);
   if (!entry) return;
+  // A hint goes back only when the store has shown that the last one's chain was abandoned.
+  if (const RunRef last = hint(entry->declaration.id); last && last->ledger.number > entry->ledger.number)
+    drop_hint(last->declaration.id);
   const RunId& id = changed_runs_.emplace_back(entry->declaration.id);
   const RunRef& hint = hints_[id] = std::make_shared<const RunEntry>(std::move(*entry));
-  if (RunRef& known = runs_[id]; !known || known->ledger.number <= hint->ledger.number) known = hint;
+  if (RunRef& known = runs_[id]; !known || !known->ledger.outranks(hint->ledger)) known = hint;
 }
 
 // The run may have been resumed meanwhile.

@@ -21,14 +21,17 @@ struct Identity {
 // folder from the run's other copies, which have the same uid.
 struct Opening {
   uint64_t number = 0;
-  ConfigId id{};  // Earlier releases did not pass it on.
+  ConfigId id{};
+  bool is_passed_on = false;  // Every epoch of it has the id. Under 0.3.0 only the first had.
   auto operator<=>(const Opening&) const = default;
-  MSGPACK_DEFINE(number, id)
+  MSGPACK_DEFINE(number, id, is_passed_on)
 
   // Before its first opening, a run has nothing to copy.
   [[nodiscard]] bool is_resumption() const { return number > 1; }
   [[nodiscard]] bool may_be(const Opening& other) const {
-    return number == other.number && (id == other.id || id == ConfigId{} || other.id == ConfigId{});
+    const bool is_untold =
+        (id == ConfigId{} || other.id == ConfigId{}) && !is_passed_on && !other.is_passed_on;
+    return number == other.number && (id == other.id || is_untold);
   }
 };
 
@@ -49,11 +52,20 @@ struct Epoch {
   // Parked in the middle of its closing, since its folder was away. It takes no blocks, and the next `close`
   // goes on from there.
   bool is_half_closed = false;
-  ConfigId opened_id{};  // The id of the epoch `opened`, if that is an earlier one.
+  ConfigId opened_id{};  // The id of the epoch `opened`. Release 0.3.0 left it out.
   MSGPACK_DEFINE(number, kind, snapshot, follows, opened, id, members, failures, pool, has_backlog, folder,
                  is_half_closed, opened_id)
 
-  [[nodiscard]] Opening opening() const { return {opened, opened == number ? id : opened_id}; }
+  [[nodiscard]] Opening opening() const {
+    return {opened, opened == number ? id : opened_id, opened_id != ConfigId{}};
+  }
+  [[nodiscard]] bool shares_opening(const Epoch& other) const { return opening().may_be(other.opening()); }
+  // True if no chain can have both. A folder that is restored from a backup uses numbers again.
+  [[nodiscard]] bool rules_out(const Epoch& other) const {
+    return std::min(opened, other.opened) > 1 && !shares_opening(other) &&
+           std::max(opened, other.opened) <= std::min(number, other.number);
+  }
+  [[nodiscard]] bool outranks(const Epoch& other) const { return number > other.number && !rules_out(other); }
   [[nodiscard]] size_t names() const { return domains_to_bear(failures); }
   [[nodiscard]] size_t quorum() const { return quorum_to_bear(failures); }
   [[nodiscard]] bool parked() const { return !has_members(kind); }

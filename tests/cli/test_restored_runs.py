@@ -1,0 +1,153 @@
+"""A run that is restored in place uses the numbers of an abandoned attempt, which the pool may remember."""
+
+import contextlib
+import json
+import shutil
+import signal
+
+import pytest
+
+import tidepool
+from support.cluster import SEEDS, Cluster
+from support.processes import wait_until
+from support.small_run import BLOCKS, assert_published, field_at, save
+
+HELPERS = (*SEEDS, "n1")
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "site")) as made:
+        made.options = {name: ("--idle-time", "2") for name in HELPERS}
+        made.start(*HELPERS)
+        yield made
+
+
+@contextlib.contextmanager
+def job(cluster):
+    client = tidepool.connect(cluster.file)
+    field = tidepool.Field(field_at(0).shape, "float32", BLOCKS, abs_error=1e-3)
+    try:
+        yield client.open("jet", "r", fields={"rho": field})
+    finally:
+        with contextlib.suppress(tidepool.Error):
+            client.close(timeout=5)
+
+
+def let_leave(cluster):
+    wait_until(lambda: not json.loads(cluster.run("status", "--brief", "--json").stdout)["simulations"], 60)
+
+
+def run_job(cluster, step):
+    with job(cluster) as run:
+        save(run, step)
+    let_leave(cluster)
+
+
+def back_up(cluster):
+    shutil.copytree(cluster.store / "jet/r", cluster.dir / "backup", ignore=shutil.ignore_patterns(".*"))
+
+
+def restore(cluster):
+    (cluster.store / "jet/r").rename(cluster.dir / "abandoned")
+    (cluster.dir / "backup").rename(cluster.store / "jet/r")
+
+
+def crash(cluster, name):
+    cluster.signal(signal.SIGKILL, name)
+    cluster.processes[name].wait()
+
+
+@pytest.mark.parametrize("jobs", [1, 2])
+def test_a_backup_of_etcd_from_the_abandoned_attempt_costs_no_block(cluster, jobs):
+    run_job(cluster, 0)
+    back_up(cluster)
+    for step in range(1, jobs):
+        run_job(cluster, step)
+    with job(cluster) as run:
+        save(run, jobs)
+        member = cluster.ledger("jet")[0]
+        crash(cluster, member)
+        cluster.start(member)
+        wait_until((cluster.store / f"jet/r/epochs/{2 * jobs + 2:012}").exists, what="a handover")
+        save(run, jobs + 1)
+        backup = cluster.back_up()
+    let_leave(cluster)
+    restore(cluster)
+    with job(cluster) as run:
+        save(run, 1, [0])
+        save(run, 2)
+        cluster.restore(backup)
+        cluster.start(*HELPERS)
+        save(run, 1, range(1, BLOCKS))
+    assert_published(cluster.store, [0, 1, 2])
+    cluster.drain(*HELPERS)
+
+
+def abandon_beside(cluster, fault):
+    """Restores the run after an attempt in which one member got that signal. Returns its name."""
+    run_job(cluster, 0)
+    back_up(cluster)
+    run_job(cluster, 1)
+    with job(cluster) as run:
+        save(run, 2)
+        member = cluster.ledger("jet")[0]
+        cluster.signal(fault, member)
+    let_leave(cluster)
+    restore(cluster)
+    return member
+
+
+def test_a_member_of_the_abandoned_attempt_wakes(cluster):
+    member = abandon_beside(cluster, signal.SIGSTOP)
+    with job(cluster) as run:
+        save(run, 1, [0])
+        save(run, 2)
+        cluster.signal(signal.SIGCONT, member)
+        wait_until(lambda: member in cluster.helper_pids())
+        save(run, 1, range(1, BLOCKS))
+    assert_published(cluster.store, [0, 1, 2])
+    cluster.drain(*HELPERS)
+
+
+def test_its_members_restart_while_the_folder_is_away(cluster):
+    abandon_beside(cluster, signal.SIGKILL)
+    with job(cluster) as run:
+        save(run, 1, [0])
+        save(run, 2)
+        cluster.kill()
+    away = (cluster.store / "jet/r").rename(cluster.dir / "away")
+    cluster.start(*HELPERS)
+    wait_until(lambda: any(cluster.store.glob(".removed/*/jet/r/epochs/*")), what="a link that is aside")
+    away.rename(cluster.store / "jet/r")
+    let_leave(cluster)
+    with job(cluster) as run:
+        save(run, 1, range(1, BLOCKS))
+    assert_published(cluster.store, [0, 1, 2])
+
+
+def test_a_crashed_member_restarts_before_the_run_is_opened(cluster):
+    cluster.start(abandon_beside(cluster, signal.SIGKILL))
+    wait_until(lambda: any(cluster.store.glob(".removed/*/jet/r/*/*")), what="a link that is aside")
+    run_job(cluster, 1)
+    assert_published(cluster.store, [0, 1])
+
+
+def test_a_run_that_is_restored_as_it_was_while_open_gets_no_later_link(cluster):
+    with job(cluster) as run:
+        save(run, 0)
+        assert_published(cluster.store, [0])
+        back_up(cluster)
+        members = cluster.ledger("jet")
+        run.finish(0)
+    let_leave(cluster)
+    cluster.kill()
+    restore(cluster)
+    cluster.start(*HELPERS)
+    wait_until(lambda: len(list(cluster.store.glob("**/jet/r/epochs/0*"))) > 1, what="a later link, anywhere")
+    assert [int(link.name) for link in cluster.store.glob("jet/r/epochs/0*")] == [1]
+    with job(cluster) as run:
+        for member in members:
+            cluster.run("forget", member, check=False)  # The third is one too many.
+        save(run, 1)
+    assert_published(cluster.store, [0, 1])
