@@ -3,6 +3,7 @@
 Run as a program under that release, with a running pool's folder, this file writes what it holds.
 """
 
+import struct
 import sys
 import tarfile
 from pathlib import Path
@@ -42,6 +43,18 @@ def test_its_other_writers_may_add_the_fill_value_that_they_are_asked_for(upgrad
     write(pool.file, "new", 0, 0)
     with pytest.raises(tidepool.InvalidBlock, match="writer 1 disagrees with writer 0"):
         write(pool.file, "new", 1, 0, fill_value=-999.5, **MARK)
+
+
+def test_a_run_that_has_gone_on_has_an_epoch_which_that_release_refuses(upgraded):
+    pool, store = upgraded
+
+    def version():
+        return struct.unpack_from("<H", max((store / "sea/0/epochs").glob("0*")).read_bytes(), 6)[0]
+
+    assert version() == 1
+    write(pool.file, "sea", 0, 1)
+    pool.run("down")
+    assert version() == 2
 
 
 if __name__ == "__main__":

@@ -68,6 +68,8 @@ struct Epoch {
   [[nodiscard]] bool outranks(const Epoch& other) const { return number > other.number && !rules_out(other); }
   [[nodiscard]] size_t names() const { return domains_to_bear(failures); }
   [[nodiscard]] size_t quorum() const { return quorum_to_bear(failures); }
+  // A pool of release 0.3.0 would misread the run's records, so it must not find the ledger.
+  [[nodiscard]] uint16_t format_version() const { return 2; }
   [[nodiscard]] bool parked() const { return !has_members(kind); }
   [[nodiscard]] bool closed() const {
     return is_half_closed || kind == EpochKind::kClosing || kind == EpochKind::kClosed;
