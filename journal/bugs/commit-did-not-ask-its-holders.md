@@ -19,6 +19,8 @@ and asks the holders of its stripe in turn. Otherwise the rank stays in doubt, a
 
 **Cost.** A commit may take one more round trip, and a helper asks each holder up to ten times a second. A striped block whose holder is paused takes 50 ms and two round trips more. Two holders that both restart during a commit leave it in doubt.
 
-The holders are now [asked beside the vote](../commits-in-doubt-in-the-full-crowd.md), so an answer can be up to 0.6 s old.
+**It came back in part.** Once the holders were [asked beside the vote](../commits-in-doubt-in-the-full-crowd.md), any answer counted for 0.6 s, so a slow vote hid the power loss of both. The review of the known bugs named that.
+Only slow holders need so long, since only they are costly to ask again. So an answer now counts for 100 ms and six times what it took, up to 0.6 s. That costs a round trip to quick holders after a vote of over 100 ms.
+`HoldersThatLosePowerDuringASlowVoteAreMissed` fails without it. An older test required that a quick answer count after 0.3 s of silence, which is the bug. It now requires that of a slow answer.
 
 **What is left.** Both holders can be lost after the last answer and before the rank hears SAVED. No protocol can close that gap, since any check precedes its message, and the outcome is that of [two losses just after the acknowledgement](repair-waited-for-the-lease.md).

@@ -127,12 +127,25 @@ TEST_F(Confirming, HoldersMayBeAsSlowAsTheVoteWas) {
   EXPECT_THAT(confirmed, ::testing::ElementsAre(true, true));
 }
 
-TEST_F(Confirming, AnAnswerDuringTheVoteCountsUnlessTheVoteWasLong) {
-  presence.ask(pool.incarnation(0));
+TEST_F(Confirming, HoldersThatLosePowerDuringASlowVoteAreMissed) {
+  for (const size_t number : {0, 1}) presence.ask(pool.incarnation(number));
+  pool.wait(20ms);
+  for (const size_t number : {0, 1}) pool.cut_power(number);
+  pool.wait(130ms);
+  vote_took = 150ms;
+  EXPECT_FALSE(is_confirmed(1s));
+}
+
+TEST_F(Confirming, ASlowAnswerDuringTheVoteCountsUnlessTheVoteWasLong) {
+  {
+    const sim::Undo slow = pool.holders[0].process.pause();
+    presence.ask(pool.incarnation(0));
+    pool.wait(120ms);
+  }
   pool.wait(20ms);
   const sim::Undo first = pool.holders[0].process.pause();
   const sim::Undo second = pool.holders[1].process.pause();
-  pool.wait(280ms);
+  pool.wait(160ms);
   vote_took = 300ms;
   EXPECT_TRUE(is_confirmed(20ms));
   pool.wait(370ms);

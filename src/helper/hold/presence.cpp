@@ -1,5 +1,6 @@
 #include "helper/hold/presence.hpp"
 
+#include "common/protocol/tuning.hpp"
 #include "helper/hold/if_up.hpp"
 #include "helper/hold/pack_rules.hpp"
 
@@ -71,7 +72,7 @@ Task<> Presence::question(Incarnation helper, LinkId link) {
   if (!*answer && answer->error().code == Code::kTimeout) node_.peers.reset_if_dead(link, kPresencePatience);
   if (!sightings_.contains(helper)) co_return;
   if (!*answer && node_.loop.now() >= sightings_[helper].suspected_until) on_doubt();
-  Sighting& sighting = sightings_[helper] = {link, asked};
+  Sighting& sighting = sightings_[helper] = {link, asked, node_.loop.now() - asked};
   if (*answer) sighting.answer = **answer;
   if (!*answer)
     sighting.suspected_until = node_.loop.now() + kPresencePatience;  // It bridges to the next question.
@@ -92,6 +93,11 @@ std::optional<AreYouThere::Reply> Presence::answer_since(Incarnation helper, Ins
   if (found == sightings_.end() || !is_lasting(found->second) || found->second.asked < since)
     return std::nullopt;
   return found->second.answer;
+}
+
+bool Presence::is_worth_asking_again(Incarnation helper, Instant when) const {
+  const Sighting& last = sightings_.at(helper);
+  return when - last.asked > kLookInterval + 2 * kLateFactor * last.took;
 }
 
 }  // namespace tp

@@ -17,6 +17,8 @@ class Presence {
 
   // Its answer to a question that was put at `since` or later, on a link that is still open.
   [[nodiscard]] std::optional<AreYouThere::Reply> answer_since(Incarnation helper, Instant since) const;
+  // True if its last answer was so quick, and so long before `when`, that asking again costs little.
+  [[nodiscard]] bool is_worth_asking_again(Incarnation helper, Instant when) const;
   // Unless it has only just been asked.
   void ask(Incarnation helper);
   // True only if this helper has seen it leave.
@@ -33,6 +35,7 @@ class Presence {
   struct Sighting {
     LinkId link = 0;
     Instant asked;  // The last question that was answered or has failed.
+    Duration took{0};
     std::optional<AreYouThere::Reply> answer;
     Instant suspected_until;
     bool is_asked = false;

@@ -32,10 +32,16 @@ class Confirmation {
     }
   }
 
+  // One from early in the vote counts only if the holder is slow, so that another would delay the commit.
+  [[nodiscard]] std::optional<AreYouThere::Reply> answer_of(Incarnation holder) const {
+    const std::optional<AreYouThere::Reply> answer = presence_.answer_since(holder, since_);
+    return answer && presence_.is_worth_asking_again(holder, began_) ? std::nullopt : answer;
+  }
+
   // Any holder but the first may have only parity.
   [[nodiscard]] bool is_vouched_for(const Holders& holders) const {
     return std::ranges::any_of(holders, [&](Incarnation holder) {
-      const std::optional<AreYouThere::Reply> answer = presence_.answer_since(holder, since_);
+      const std::optional<AreYouThere::Reply> answer = answer_of(holder);
       return answer ? holder == holders.front() || !answer->has_parity : presence_.has_drained(holder);
     });
   }
@@ -47,7 +53,7 @@ class Confirmation {
       confirmed_[i] = confirmed_[i] || is_vouched_for(blocks_[i].holders);
       if (confirmed_[i]) continue;
       for (const Incarnation holder : blocks_[i].holders) {
-        if (!presence_.answer_since(holder, since_)) {
+        if (!answer_of(holder)) {
           presence_.ask(holder);
         } else if (first_holders_are_late && !being_asked_.contains(holder)) {
           of_parity[holder].push_back(i);
