@@ -21,4 +21,4 @@ Helpers of one machine that have a small disk each keep more free than they need
 Each helper's entry now has its limit. None takes more new records than the mean limit outside the f + 1 largest domains allows, so a large limit on only a few helpers gains nothing.
 `FullStaging.HasRoomToRepairAHelperWithALargerLimit` shows it.
 
-**Left.** The copies that are made for a helper which was only paused stay until the store is back, and so use the reserve up.
+[A pause used the reserve up](pause-used-the-room-for-repairs.md) too.

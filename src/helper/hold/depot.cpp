@@ -27,12 +27,17 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
       take_over_(node, holdings_, stripes_, watchlist_),
       repair_(node, holdings_, stripes_, presence_, watchlist_, take_over_, std::move(hooks.copy_elsewhere),
               [this] { return write_back_.is_stuck(); }),
-      rebuilder_(node, holdings_, stripes_, presence_, take_over_) {
+      rebuilder_(node, holdings_, stripes_, presence_, take_over_),
+      spares_(node, holdings_, stripes_, presence_, watchlist_, watch_, disk_watch_) {
   stripes_.on_change = [this] {
     parity_watch_.start();
     rebuilder_.wake();
   };
-  stripes_.on_doubt = watchlist_.on_change = [this] { repair_.wake(); };
+  stripes_.on_doubt = [this] { repair_.wake(); };
+  watchlist_.on_change = [this] {
+    repair_.wake();
+    spares_.start();
+  };
   presence_.on_doubt = [this] {
     watch_.look_now();
     parity_watch_.look_now();
@@ -56,6 +61,7 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
   node_.serve(this, &Depot::on_given_up);
   node_.serve(this, &Depot::on_are_you_there);
   node_.serve(this, &Depot::on_can_you_give);
+  node_.serve(this, &Depot::on_count_on_you);
   node_.serve(this, &Depot::on_take_stripe);
 }
 
@@ -259,6 +265,10 @@ void Depot::on_are_you_there(const AreYouThere& question, const Caller& caller) 
 void Depot::on_can_you_give(const CanYouGive& question, const Caller& caller) {
   if (can_vouch(question.to, caller))
     scope_.spawn(answer_can_give(node_, presence_, holdings_, stripes_, question, caller));
+}
+
+void Depot::on_count_on_you(const CountOnYou& question, const Caller& caller) {
+  if (can_vouch(question.to, caller)) caller.reply(spares_.vouch(question));
 }
 
 void Depot::on_take_stripe(const TakeStripe& request, const Caller& caller, const Buffer& payload) {

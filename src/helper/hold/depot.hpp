@@ -6,6 +6,7 @@
 #include "helper/hold/rebuilder.hpp"
 #include "helper/hold/repair.hpp"
 #include "helper/hold/scrubber.hpp"
+#include "helper/hold/spares.hpp"
 #include "helper/hold/unreadable_records.hpp"
 #include "helper/node/disk_watch.hpp"
 
@@ -82,6 +83,7 @@ class Depot {
   void on_given_up(const GivenUp& notice, const Caller& caller);
   void on_are_you_there(const AreYouThere& question, const Caller& caller);
   void on_can_you_give(const CanYouGive& question, const Caller& caller);
+  void on_count_on_you(const CountOnYou& question, const Caller& caller);
   void on_take_stripe(const TakeStripe& request, const Caller& caller, const Buffer& payload);
 
   Node& node_;
@@ -98,6 +100,7 @@ class Depot {
   TakeOver take_over_;
   Repair repair_;
   Rebuilder rebuilder_;
+  Spares spares_;
   Scope scope_;
 };
 

@@ -62,6 +62,7 @@ std::vector<HeldRef> Holdings::add(std::vector<Record> records, std::function<vo
   for (Record& record : records) {
     Buffers encoded = encode_record(record);
     const auto [held, is_new] = emplace(record, total_size(encoded));
+    held->is_counted_on |= !is_new;
     if (!held->is_on_disk()) awaited.push_back(held);
     if (!is_new && !held->is_unsound) continue;
     if (is_new) added.push_back(held);

@@ -47,7 +47,11 @@ struct Held {
   Holders partners;      // Other helpers that are said to have synced it, the latest last.
   // Those of them that have only a parity of its stripe, each with its row.
   std::vector<std::pair<Incarnation, uint32_t>> parities;
+  Holders spares;  // Those to which this helper has copied it, for want of a partner.
+  // By others than the one who first brought it here.
+  bool is_counted_on = false;
 
+  [[nodiscard]] bool may_be_released() const { return !is_counted_on && !recovered && !owes_tidying; }
   // Only then may others count on it.
   [[nodiscard]] bool is_on_disk() const { return entry && !is_unsound; }
   // That have the record itself.
@@ -88,7 +92,7 @@ class Holdings {
   void uncache(Held& held);
   // Only if the record is durable elsewhere, its step is published, or nobody was told that it is synced.
   void drop(const HeldRef& held);
-  // Drops records that are synced on all `heirs`, or damaged if there are none, and tells their partners.
+  // Drops records, and tells their partners. They are synced on all `heirs`, or with none, damaged or spare.
   void give_up(const StepName& step, std::span<const HeldRef> records, const Holders& heirs);
   // Reads the journal back, and hands each record to `found`.
   Task<> recover(Stripes& stripes, std::function<void(const HeldRef&)> found);

@@ -1,4 +1,4 @@
-// What the holders of records say to each other, and the assembler to them. Types 48 to 55 and 63.
+// What the holders of records say to each other, and the assembler to them. Types 48 to 55, 58 to 60 and 63.
 #pragma once
 
 #include "common/async/rpc.hpp"
@@ -70,6 +70,26 @@ struct CanYouGive {
   StepName step;
   std::vector<RecordKey> keys;
   MSGPACK_DEFINE(to, step, keys)
+};
+
+// For each record, whether the helper has it on its disk, or in a stripe that lacks nothing. It then never
+// takes that copy for a spare.
+struct CountOnYou {
+  static constexpr uint16_t kType = 58;
+  using Reply = std::vector<bool>;
+  Incarnation to{};
+  StepName step;
+  std::vector<RecordVersion> records;
+  MSGPACK_DEFINE(to, step, records)
+};
+
+// The sender made these copies in a repair, and has since had proof that the earlier holders are all back.
+struct ReleaseSpares {
+  static constexpr uint16_t kType = 59;
+  Incarnation to{};
+  StepName step;
+  std::vector<RecordVersion> records;
+  MSGPACK_DEFINE(to, step, records)
 };
 
 // The payload is an encoded stripe. The answer comes once it is synced.

@@ -159,7 +159,12 @@ void Repair::note_copies(const RepairJob& job, Errand errand, const Holders& hol
     return holdings_.give_up(job.step, records, holders);
   }
   node_.count(errand == Errand::kSpread ? "record_spread" : "record_repaired", records.size());
-  for (const HeldRef& held : records) held->add_partners(holders);
+  for (const HeldRef& held : records) {
+    for (const Incarnation holder : holders) {
+      if (std::ranges::count(held->partners, holder) == 0) add_partners(held->spares, {holder});
+    }
+    held->add_partners(holders);
+  }
   if (job.partners.empty() || job.partners.size() + holders.size() < node_.directory.failures()) return;
   GivenUp notice{job.step, {}, node_.self.incarnation, {node_.self.incarnation}};
   for (const Holders& some : {job.partners, holders})

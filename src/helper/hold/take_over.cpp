@@ -38,6 +38,7 @@ void TakeOver::note_held(const StepName& step, std::span<const StripeRef> stripe
       if (held && held->is_on_disk() && member.is_due()) records.push_back(held);
     }
   }
+  for (const HeldRef& held : records) held->is_counted_on = true;
   adopt(step, records);
 }
 
