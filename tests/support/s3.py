@@ -4,6 +4,7 @@ pytest has it as the `s3_server` fixture. `python3 -m support.s3 COMMAND...` run
 its address in $TIDEPOOL_TEST_S3_ENDPOINT.
 """
 
+import json
 import os
 import secrets
 import shutil
@@ -13,6 +14,7 @@ import tempfile
 import urllib.parse
 import urllib.request
 from pathlib import Path
+from xml.etree import ElementTree
 
 from support.build import ROOT, run_program
 from support.processes import free_port, wait_until
@@ -44,13 +46,24 @@ class S3Server:
 
     def upload(self, folder, prefix="store"):
         """Copies a folder's files into the bucket, and returns their location."""
-        user = "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**self.variables)
         for file in filter(Path.is_file, folder.rglob("*")):
             key = urllib.parse.quote(f"{prefix}/{file.relative_to(folder)}")
-            run_program("curl", "-sS", "--fail-with-body", "--noproxy", "*", "--user", user,
-                        "--aws-sigv4", "aws:amz:us-east-1:s3", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
-                        "--upload-file", file, f"{self.endpoint}/{BUCKET}/{key}")
+            self._request("s3", f"{BUCKET}/{key}", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--upload-file", file)
         return self.location(prefix)
+
+    def limited_to(self, statements):
+        """Variables like `variables`, with which only what that policy allows can be done."""
+        policy = json.dumps({"Version": "2012-10-17", "Statement": statements})
+        form = urllib.parse.urlencode({"Action": "AssumeRole", "Version": "2011-06-15", "Policy": policy})
+        answer = ElementTree.fromstring(self._request("sts", "", "--data", form))
+        tags = {"AWS_ACCESS_KEY_ID": "AccessKeyId", "AWS_SECRET_ACCESS_KEY": "SecretAccessKey",
+                "AWS_SESSION_TOKEN": "SessionToken"}
+        return self.variables | {name: answer.findtext(".//{*}" + tag) for name, tag in tags.items()}
+
+    def _request(self, service, path, *options):
+        user = "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**self.variables)
+        return run_program("curl", "-sS", "--fail-with-body", "--noproxy", "*", "--user", user,
+                           "--aws-sigv4", f"aws:amz:us-east-1:{service}", *options, f"{self.endpoint}/{path}").stdout
 
     def start(self):
         """Also restarts a killed server, at the same address and with the same files."""

@@ -1,8 +1,10 @@
 """One token can be revoked, for good, and nothing else changes."""
 
 import hmac
+import re
 import shutil
 import signal
+import socket
 import tomllib
 
 import pytest
@@ -14,12 +16,16 @@ from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
 
 
+def with_one_seed(file, port):
+    narrowed = file.with_suffix(".narrowed")
+    narrowed.write_text(re.sub(r"seeds = \[[^]]*]", f'seeds = ["127.0.0.1:{port}"]', file.read_text()))
+    assert tomllib.loads(narrowed.read_text())["seeds"] == [f"127.0.0.1:{port}"]
+    return narrowed
+
+
 def refuses(cluster, name, token):
     """Whether this one helper says that the token is revoked."""
-    settings = tomllib.loads(token.read_text()) | {"seeds": [f"127.0.0.1:{cluster.ports[name]}"]}
-    narrowed = token.with_suffix(".narrowed")
-    narrowed.write_text("".join(f"{key} = {value!r}\n" for key, value in settings.items()))
-    return "has been revoked" in run_tidepool("status", narrowed, check=False).stderr
+    return "has been revoked" in run_tidepool("status", with_one_seed(token, cluster.ports[name]), check=False).stderr
 
 
 def await_refusals(cluster, token, names=SEEDS):
@@ -110,4 +116,15 @@ def test_a_helper_that_missed_it_hears_through_a_restored_etcd(cluster):
     cluster.restore(backup)
     away.rename(cluster.store)
     cluster.start(*SEEDS)
+    await_refusals(cluster, token)
+
+
+def test_a_pool_that_the_operator_cannot_reach_finds_it_in_the_store(cluster):
+    token = cluster.token("ann")
+    save(open_run(token), 0)
+    cluster.etcd.kill()
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        cut_off = with_one_seed(cluster.file, closed.getsockname()[1])
+        assert "ended on 0 helpers" in run_tidepool("revoke", cut_off, "ann").stdout
     await_refusals(cluster, token)

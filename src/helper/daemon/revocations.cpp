@@ -54,9 +54,24 @@ Task<> Revocations::answer(RevokeTokens request, Caller caller) {
   caller.reply(RevokeTokens::Reply(known_.begin(), known_.end()));
 }
 
+// An operator who reaches no helper writes only to the store. Helpers look at random times, and the more of
+// them there are the more seldom, since one that finds a token passes it on.
 Task<> Revocations::learn_from_store() {
+  constexpr uint64_t kMostSecondsPerHelper = 10;
+  constexpr uint64_t kMostSeconds = 300;
   while (!store_.revoked()) co_await sleep(node_.loop, 20ms);
   learn(*store_.revoked());
+  const auto read = [](Store& store) { return read_marks(store, kRevokedTokens); };
+  for (;;) {
+    const uint64_t percent = 1 + node_.loop.random() % 100;
+    const auto due = [&] {
+      return std::min(kMostSeconds, kMostSecondsPerHelper * node_.directory.helpers().size()) * percent / 100;
+    };
+    for (uint64_t seconds = 0; seconds <= due(); ++seconds) co_await sleep(node_.loop, 1s);
+    const auto reading = node_.in_store(Lane::kUpkeep, read);
+    const Result<TokenIds> stored = co_await reading;
+    if (stored) learn(*stored);
+  }
 }
 
 KvTransaction Revocations::what_etcd_lacks() const {

@@ -49,7 +49,7 @@ Printout tell_every_helper(AdminClient& client, const RevokeTokens& request) {
   Printout told;
   told.lines = {
       fmt::format("Its connections have ended on {}.", counted(helpers.size() - silent.size(), "helper"))};
-  constexpr std::string_view kLater = "will hear of it through etcd, or when they start";
+  constexpr std::string_view kLater = "will hear of it through etcd or the store";
   if (!status) {
     told.warnings = {
         fmt::format("The pool did not list its helpers, so only its seeds were asked. Others {}.", kLater)};
