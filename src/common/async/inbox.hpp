@@ -8,6 +8,7 @@
 #include <utility>
 #include <variant>
 
+#include "common/base/memory_reserve.hpp"
 #include "common/base/result.hpp"
 #include "common/env/loop.hpp"
 #include "common/env/workers.hpp"
@@ -134,6 +135,7 @@ template <class T, class Work>
 T outcome_of_job(const Work& work) {
   if constexpr (std::is_convertible_v<tl::unexpected<Error>, T>) {
     try {
+      const BearsFailedAllocation bears;
       return work();
     } catch (const std::bad_alloc&) {
       return fail(Error{Code::kUnavailable, "out of memory"});

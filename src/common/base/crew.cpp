@@ -7,6 +7,7 @@
 #include <system_error>
 #include <utility>
 
+#include "common/base/memory_reserve.hpp"
 #include "common/base/own_threads.hpp"
 
 namespace tp {
@@ -27,7 +28,11 @@ void Crew::stop() {
 void Crew::add(std::function<void()> job) {
   std::unique_lock lock(mutex_);
   if (stopping_) return;
-  if (jobs_.size() + busy_ >= threads_.size() && threads_.size() < max_threads_) start_thread();
+  // A thread keeps its stack and scratch for good, so only the first may take memory that work might need.
+  constexpr uint64_t kAmpleMemoryBytes = uint64_t{256} << 20;
+  if (jobs_.size() + busy_ >= threads_.size() && threads_.size() < max_threads_ &&
+      (threads_.empty() || has_memory_for(kAmpleMemoryBytes)))
+    start_thread();
   if (threads_.empty()) {
     lock.unlock();
     return job();

@@ -2,6 +2,7 @@
 
 #define ZSTD_STATIC_LINKING_ONLY  // Names the literal mode. Only stable functions are called.
 #include <zstd.h>
+#include <zstd_errors.h>
 
 #include "common/base/per_thread.hpp"
 #include "common/codec/scratch.hpp"
@@ -17,23 +18,23 @@ class Streams {
 
   size_t compress(std::span<const uint8_t> stream, std::span<uint8_t> output) {
     if (!compressor_) {
-      compressor_.reset(ZSTD_createCCtx());
-      invariant(compressor_ != nullptr, "out of memory for zstd");
+      compressor_.reset(allocate_or_throw(ZSTD_createCCtx));
       // Residuals hold few matches. Look for them hastily, and leave the work to the Huffman coder.
       ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_compressionLevel, -5);
       ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_literalCompressionMode, ZSTD_ps_enable);
       ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_minMatch, 7);
     }
-    const size_t size =
-        ZSTD_compress2(compressor_.get(), output.data(), output.size(), stream.data(), stream.size());
-    invariant(ZSTD_isError(size) == 0, "zstd failed to compress");
-    return size;
+    for (;; make_memory_or_throw()) {
+      const size_t size =
+          ZSTD_compress2(compressor_.get(), output.data(), output.size(), stream.data(), stream.size());
+      if (ZSTD_isError(size) == 0) return size;
+      invariant(ZSTD_getErrorCode(size) == ZSTD_error_memory_allocation, "zstd failed to compress");
+    }
   }
 
   // Returns the size or a zstd error.
   size_t decompress(std::span<const uint8_t> frame, size_t stream) {
-    if (!decompressor_) decompressor_.reset(ZSTD_createDCtx());
-    invariant(decompressor_ != nullptr, "out of memory for zstd");
+    if (!decompressor_) decompressor_.reset(allocate_or_throw(ZSTD_createDCtx));
     return ZSTD_decompressDCtx(decompressor_.get(), start(stream), kMaxBodyBytes, frame.data(), frame.size());
   }
 

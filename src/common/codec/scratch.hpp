@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <memory>
 
+#include "common/base/memory_reserve.hpp"
 #include "common/base/result.hpp"
 #include "common/codec/cells.hpp"
 
@@ -15,8 +16,8 @@ class Scratch {
  public:
   explicit Scratch(size_t bytes, size_t lead_bytes = kVectorBytes) {
     size_t room = bytes + kOverrunBytes + kVectorBytes;
-    memory_.reset(static_cast<std::byte*>(std::calloc(lead_bytes + room, 1)));
-    invariant(memory_ != nullptr, "out of memory for the codec");
+    memory_.reset(
+        static_cast<std::byte*>(allocate_or_throw([&] { return std::calloc(lead_bytes + room, 1); })));
     start_ = memory_.get() + lead_bytes;
     std::align(kVectorBytes, bytes + kOverrunBytes, start_, room);
   }

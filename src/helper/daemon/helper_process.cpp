@@ -12,6 +12,7 @@
 
 #include "common/async/task.hpp"
 #include "common/base/machine.hpp"
+#include "common/base/memory_reserve.hpp"
 #include "common/net/event_loop.hpp"
 #include "helper/daemon/addresses.hpp"
 #include "helper/daemon/append_desk.hpp"
@@ -48,6 +49,7 @@ void tune_process() {
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
   mallopt(M_ARENA_MAX, 1);
+  keep_memory_reserve();
 }
 
 constexpr size_t kDrawnDigits = 10;

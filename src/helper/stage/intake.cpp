@@ -109,6 +109,17 @@ Result<> Intake::check_staging(const std::string& user, uint64_t bytes, bool rep
               user);
 }
 
+// A piece is in memory as it arrives, as a record and on its way to the disk. The rest is for packs and
+// steps.
+Result<> Intake::check_memory(uint64_t bytes) {
+  constexpr uint64_t kWorkingBytes = uint64_t{32} << 20;
+  uint64_t offered = 0;
+  for (const auto& [user, of_user] : offered_bytes_) offered += of_user;
+  if (has_memory_for(kWorkingBytes + 3 * (std::min(offered, kMostHeldBytes) + bytes))) return {};
+  depot_.note_refusal();
+  return fail(Code::kUnavailable, "the helper is short of memory: raise its `ulimit -d` or `-v`");
+}
+
 void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffer& payload) {
   caller.expedite_next();
   if (id_of(offer.piece, caller)) return;
@@ -117,6 +128,8 @@ void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffe
     return find_room(offer, offer.repairs && caller.principal().is_pool(), !declaration);
   });
   Result<Arrival> arrival = room.and_then([&](Depot::Room /*room*/) { return Arrival::begin(*run, offer); });
+  if (const Result<> fits = arrival ? check_memory(arrival->size()) : Result<>(); !fits)
+    arrival = fail(fits.error());
   if (!arrival) node_.count("pieces_refused");
   if (!arrival && arrival.error().code == Code::kUnavailable) log_busy(arrival.error().message);
   if (!arrival) return caller.refuse(arrival.error());
@@ -186,7 +199,11 @@ void Intake::on_part(const PiecePart& part, const Caller& caller, const Buffer& 
 void Intake::add_bytes(uint64_t id, Incoming& piece, Buffer bytes) {
   piece.heard = node_.loop.now();
   arriving_bytes_ += bytes.size();
-  piece.arrival.add(std::move(bytes));
+  const auto added = outcome_of_job<Result<>>([&] {
+    piece.arrival.add(std::move(bytes));
+    return Result<>();
+  });
+  if (!added) return end(id, added.error());
   if (!piece.arrival.is_complete()) return;
   arriving_bytes_ -= piece.arrival.size();
   offered_bytes_[piece.owner] -= piece.arrival.size();

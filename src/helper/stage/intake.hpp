@@ -48,6 +48,7 @@ class Intake {
   [[nodiscard]] Result<Depot::Room> find_room(const OfferPiece& offer, bool repairs, bool is_copy);
   [[nodiscard]] Result<> check_staging(const std::string& user, uint64_t bytes, bool repairs);
   [[nodiscard]] bool has_bytes_of(const StepName& step) const;
+  Result<> check_memory(uint64_t bytes);
   void on_offer(const OfferPiece& offer, const Caller& caller, const Buffer& payload);
   void on_part(const PiecePart& part, const Caller& caller, const Buffer& payload);
   void on_cancel(const CancelPiece& request, const Caller& caller);
