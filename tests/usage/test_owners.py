@@ -1,11 +1,14 @@
 """Results belong to their users, who are accounts of a machine on which the pool runs as a service."""
 
 import json
+import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from faults.conftest import make_drill, make_site  # noqa: F401
+from faults.rig.shim import Call
 from support.bucket import serve_bucket
 from support.build import BUILD, TIDEPOOL, run_tidepool
 from support.processes import wait_until
@@ -185,6 +188,19 @@ def test_a_name_that_is_taken_again_has_none_of_its_former_readers(pool):
     assert write(pool.token("bo"), "2") == 0
     (pool.store / "jet").rename(pool.dir / "second")
     assert write(pool.file, "3") == pool.store.stat().st_mode & 0o007
+
+
+def test_an_order_that_a_helper_comes_to_late_brings_no_reader_back(make_site):  # noqa: F811
+    site = make_site(3)
+    save(open_run(site.token("ann")), 0)
+    slow = site.running()[0]
+    slow.shim.set(Call.ANY_FILE, "jet/.owner", signal=signal.SIGSTOP)
+    site.run("share", "jet", "--add", "everyone")
+    assert slow.shim.has_struck()
+    site.run("share", "jet", "--remove", "everyone")
+    slow.shim.clear()
+    slow.signal(signal.SIGCONT)
+    assert "everyone" not in site.run("share", "jet").stdout
 
 
 @pytest.mark.parametrize("kind", ["folder", "s3"])

@@ -66,9 +66,10 @@ struct ShareResults {
   std::optional<std::string> user;
   std::vector<std::string> add;
   std::vector<std::string> remove;
+  uint64_t ticket = 0;  // Random, and the same for each helper that gets this order.
 
   [[nodiscard]] bool changes() const { return !add.empty() || !remove.empty(); }
-  MSGPACK_DEFINE(name, user, add, remove)
+  MSGPACK_DEFINE(name, user, add, remove, ticket)
 };
 
 // As `tidepool expire`.

@@ -25,7 +25,6 @@ Result<> check_reader(const std::string& reader) {
 // All is checked before anything changes.
 Result<> change_readers(Store& store, const std::string& folder, const ShareResults& order,
                         Printout& report) {
-  if (!order.changes()) return {};
   Result<std::set<std::string>> readers = read_marks(store, folder);
   if (!readers) return fail(readers.error());
   std::vector<std::string> leaving;
@@ -51,6 +50,19 @@ Result<> change_readers(Store& store, const std::string& folder, const ShareResu
     if (Result<> done = remove_mark(store, folder, reader); !done) return done;
   }
   return add_marks(store, folder, coming);
+}
+
+// A helper that was silent may come to an order after another has carried it out, and a later one undone it.
+Result<> change_readers_once(Store& store, const std::string& folder, const ShareResults& order,
+                             Printout& report) {
+  if (!order.changes()) return {};
+  const std::string mark = fmt::format(".orders/{:016x}", order.ticket);
+  const Result<bool> is_done = order.ticket == 0 ? false : has_file(store, mark);
+  if (is_done != false) return is_done.map([](bool /*it_is*/) {});
+  return change_readers(store, folder, order, report).and_then([&] {
+    const Result<> marked = store.put(mark, {});
+    return !marked && marked.error().code == Code::kNoSpace ? Result<>() : marked;  // A reader must still go.
+  });
 }
 
 std::string readers_text(const std::string& owner, const std::set<std::string>& readers) {
@@ -131,7 +143,7 @@ Result<Printout> share_as_ordered(Store& store, const ShareResults& order, const
       check_folders(store, report).and_then([&] { return user_meant(store, order, who); });
   if (!user) return fail(user.error());
   const std::string folder = order.name ? readers_of_simulation(*order.name) : readers_of_user(*user);
-  Result<> done = change_readers(store, folder, order, report);
+  Result<> done = change_readers_once(store, folder, order, report);
   if (done && !order.name && !user->empty()) {
     done = read_marks(store, folder).map([&](const std::set<std::string>& readers) {
       report.lines.push_back("New simulations: " + readers_text(*user, readers));

@@ -312,7 +312,8 @@ Result<Printout> AdminClient::expire_results(const ExpireResults& request) {
   return ask_all<ExpireResults>({request}, {3s, 20s}).front();
 }
 
-Result<Printout> AdminClient::share_results(const ShareResults& request) {
+Result<Printout> AdminClient::share_results(ShareResults request) {
+  request.ticket = loop_->random();
   return ask_all<ShareResults>({request}, {3s, 20s}).front();
 }
 

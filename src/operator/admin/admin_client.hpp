@@ -53,7 +53,7 @@ class AdminClient {
   Result<SeenRun> see_run(const SeeRun& request);
   Result<Printout> remove_results(const RemoveResults& request);
   Result<Printout> expire_results(const ExpireResults& request);
-  Result<Printout> share_results(const ShareResults& request);
+  Result<Printout> share_results(ShareResults request);
 
  private:
   struct Pace {
