@@ -79,12 +79,13 @@ with tidepool.connect(sys.argv[1]) as pool, pool.open("exited", writer=0, writer
     assert job.returncode != 0 and "begun but never ended" in job.stderr
 
 
-def test_finish_waits_for_a_slow_close(make_pool, connect, monkeypatch):
+@pytest.mark.parametrize("seconds", [4, 13])
+def test_finish_waits_for_a_slow_close(make_pool, connect, monkeypatch, seconds):
     with serve_bucket(monkeypatch) as bucket:
         sim = connect(make_pool(3, "--store", bucket.location).file).open("jet", writer=0, writers=1)
         sim.step(0).submit()
         tidepool.results(bucket.location)["jet"].wait(0, timeout=30)
-        until = time.monotonic() + 4
+        until = time.monotonic() + seconds
         bucket.refuses = lambda key: "/ledgers/" in key and time.monotonic() < until
         sim.finish(0)
         assert any(key.endswith("/closed") for key in list(bucket.objects))

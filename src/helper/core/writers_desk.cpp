@@ -128,13 +128,15 @@ Task<> WritersDesk::answer_from_store(CheckRun request, Caller caller) {
 // A writer that hears of the end may move the folder at once, which should then have all of the run. Only
 // then are all remarks known, too.
 Task<> WritersDesk::answer_once_closed(RunId id, Caller caller, RunProgress progress) {
+  progress.is_closing = true;
   for (const Instant limit = node_.loop.now() + kFinishTime; node_.loop.now() < limit;) {
     co_await sleep(node_.loop, kLookAgain);
     const Inbox<Result<RunMarks>> looking = looks_.look({id, true});
     const std::optional<Result<RunMarks>> found = co_await looking.until(limit);
     if (!found) break;
-    if (*found) progress.remarks.insert((*found)->remarks.begin(), (*found)->remarks.end());
-    progress.is_closing = *found && (*found)->is_there && !(*found)->is_closed;
+    if (!*found) continue;
+    progress.remarks.insert((*found)->remarks.begin(), (*found)->remarks.end());
+    progress.is_closing = (*found)->is_there && !(*found)->is_closed;
     if (!progress.is_closing) break;
   }
   caller.reply(progress);

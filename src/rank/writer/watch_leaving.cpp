@@ -11,6 +11,10 @@ constexpr Duration kLongestLeavingPause = 500ms;
 constexpr Duration kLeavingPatience = 10s;  // Without a step being published.
 constexpr Duration kLongestLeaving = 60s;
 
+bool is_being_closed(const RunProgress& progress) {
+  return progress.is_closing && progress.state != State::kOpen;
+}
+
 }  // namespace
 
 void Watch::leave(const Leave& how, Instant now) {
@@ -39,7 +43,7 @@ Duration Watch::leaving_pause(Instant now) const {
 }
 
 bool Watch::is_worth_awaiting(const RunProgress& progress) const {
-  if (progress.is_closing && progress.state != State::kOpen) return true;
+  if (is_being_closed(progress)) return true;
   return progress.is_working_before(end()) || (leave_.last && progress.is_complete_through(*leave_.last));
 }
 
@@ -51,7 +55,9 @@ void Watch::go_on_leaving(const Result<RunProgress>& answer, Instant now) {
   // One rank that learns of a fault is enough to fail a job, and many others are still to leave.
   if (answer && !sentry_ && answer->roll.present >= kSentries && !must_tell_end()) return hang_up();
   const bool must_be_heard = must_tell_end() || (launch_.is_judge && !is_heard);
-  if ((answer || must_be_heard) && now - last_headway_ < kLeavingPatience && now - left_ < kLongestLeaving) {
+  const bool is_closing = answer && is_being_closed(*answer);  // That shows no headway until it is done.
+  if ((answer || must_be_heard) && (is_closing || now - last_headway_ < kLeavingPatience) &&
+      now - left_ < kLongestLeaving) {
     due_ = now + leaving_pause(now);
     return;
   }
@@ -63,6 +69,8 @@ void Watch::go_on_leaving(const Result<RunProgress>& answer, Instant now) {
                                      answer ? "its ledger has no members" : answer.error().message)});
   }
   hang_up();
+  if (is_closing)
+    notices_.push_back(fmt::format("{} is finished, but not yet closed, so do not move its folder", run));
   if (!sentry_ || published_ >= end()) return;
   const std::string cause = answer ? answer->problem : answer.error().message;
   notices_.push_back(fmt::format("{} is not known to be published from {} on{}{}. See `tidepool status`", run,
