@@ -18,6 +18,14 @@ struct PackedTogether {
   Buffers bodies;  // Those that were read along with another, until they are asked for.
 };
 
+std::string name_by_contents(const Buffers& contents, std::string_view suffix) {
+  std::vector<Digest> pieces(contents.size());
+  std::ranges::transform(contents, pieces.begin(),
+                         [](const Buffer& piece) { return digest_of(piece.span()); });
+  const Digest digest = digest_of(std::as_bytes(std::span(pieces)));
+  return fmt::format("{:016x}{:016x}{}", digest.high, digest.low, suffix);
+}
+
 std::string prefix_of(Incarnation writer) { return fmt::format("{:016x}-", static_cast<uint64_t>(writer)); }
 
 std::string ending_of(const Stripe& stripe) {
@@ -106,11 +114,11 @@ Result<Buffer> read_body(Store& store, const PackedBody& body) {
 }
 
 Result<std::set<RecordVersion>> find_safe(Store& store, const StepName& step,
-                                          const std::set<RecordVersion>& wanted) {
+                                          const std::set<RecordVersion>& wanted, const std::string& prefix) {
   const Result<bool> published = tidy_if_published(store, step);
   if (!published) return fail(published.error());
   if (*published) return wanted;
-  return find_packed(store, step, wanted, {""}).map([&](const PackedBodies& packed) {
+  return find_packed(store, step, wanted, {prefix}).map([&](const PackedBodies& packed) {
     std::set<RecordVersion> safe;
     for (const auto& [version, place] : packed) {
       const Result<Buffer> body = read_body(store, place);

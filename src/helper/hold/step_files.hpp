@@ -13,6 +13,8 @@ namespace tp {
 
 // Starts the name of every file that this life of a helper writes.
 std::string prefix_of(Incarnation writer);
+// For a file that any helper would write with the same bytes.
+std::string name_by_contents(const Buffers& contents, std::string_view suffix);
 // Ends the name of the file of each of a stripe's parities, so that one leads to the others.
 std::string ending_of(const Stripe& stripe);
 
@@ -36,9 +38,9 @@ using PackedBodies = std::map<RecordVersion, PackedBody>;
 Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::set<RecordVersion>& wanted,
                                  const std::set<std::string>& prefixes);
 Result<Buffer> read_body(Store& store, const PackedBody& body);
-// Those of `wanted` that are durable and intact in some pack, or all if the step is published.
+// Those of `wanted` that are durable and intact in such a pack, or all if the step is published.
 Result<std::set<RecordVersion>> find_safe(Store& store, const StepName& step,
-                                          const std::set<RecordVersion>& wanted);
+                                          const std::set<RecordVersion>& wanted, const std::string& prefix);
 
 // For a stripe that its holder left in the store: if the store has a parity for each of its records that it
 // lacks, rebuilds those of `missing` into a pack of this name. True if it did.

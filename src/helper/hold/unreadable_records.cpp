@@ -39,7 +39,9 @@ Task<> UnreadableRecords::look_for(StepName step) {
   std::set<RecordVersion> wanted;
   for (const HeldRef& held : records) wanted.insert(held->version);
   if (wanted.empty()) co_return;
-  const Result<std::set<RecordVersion>> safe = co_await node_.in_store(Lane::kBulk, find_safe, step, wanted);
+  const std::string any_writer;
+  const Result<std::set<RecordVersion>> safe =
+      co_await node_.in_store(Lane::kBulk, find_safe, step, wanted, any_writer);
   if (!safe) co_return;
   std::erase_if(records,
                 [&](const HeldRef& held) { return is_gone(held) || !safe->contains(held->version); });

@@ -16,6 +16,7 @@ constexpr int kWriters = 4;  // While some read records back, the others write.
 // A small pack takes the time of its requests, and little memory. So more may be on their way.
 constexpr int kWritersOfSmallPacks = 12;
 constexpr uint64_t kSmallPackBytes = uint64_t{512} << 10;
+constexpr size_t kMostWatchedForRepeats = 16384;
 constexpr Duration kIntakePoll = 20ms;
 constexpr Duration kMayBePublished = 5s;  // The step of a record of this age.
 constexpr Duration kRewritePause = 500ms;
@@ -155,7 +156,8 @@ Task<> WriteBack::run_writer(Takes takes) {
       work_.notify();
     }
     schedule_.set(next->first, {});
-    lacking_room_.erase(next->first);
+    // Others have stored its records, so no further write may come to show that there is room again.
+    if (lacking_room_.erase(next->first) > 0 && !store_full()) store_error_.reset();
     pending_.erase(next);
   }
 }
@@ -165,6 +167,22 @@ bool WriteBack::is_stuck() const {
   return store_error_ || store_full() || (writes_ > 0 && now >= last_move_ + kFlushLimit);
 }
 
+// While other helpers are full, a block that this one has taken is busy all the same, and comes again and
+// again. A pack for each try would fill the store with one step.
+Task<> WriteBack::release_repeats(StepName step, std::vector<HeldRef> mine) {
+  std::set<RecordVersion> repeats;
+  for (const HeldRef& held : mine) {
+    if (written_in_a_hurry_.contains({step, held->version})) repeats.insert(held->version);
+  }
+  if (repeats.empty()) co_return;
+  const std::string own = prefix_of(node_.self.incarnation);
+  const Result<std::set<RecordVersion>> safe =
+      co_await node_.in_store(Lane::kBulk, find_safe, step, repeats, own);
+  std::erase_if(
+      mine, [&](const HeldRef& held) { return !safe || is_gone(held) || !safe->contains(held->version); });
+  release(step, mine);
+}
+
 // Writes the step's next pack, or else rests.
 Task<> WriteBack::see_to(StepName step, Pending& pending) {
   const bool awaited = pending.awaited;
@@ -172,6 +190,12 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   requeue(step, pending);
   if (mine.empty()) co_return;
   if (writes_++ == 0) last_move_ = node_.loop.now();
+  co_await release_repeats(step, mine);
+  if (std::ranges::all_of(mine, is_gone)) {
+    --writes_;
+    written_.notify();
+    co_return;
+  }
   uint64_t bytes = 0;
   for (const HeldRef& held : mine) bytes += held->size;
   // Packs that have found the ballast whole take its room if the next step drops it just then. So of a run's
@@ -302,6 +326,10 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   if (!written) co_return written;
   node_.count("packs_written");
   node_.count("pack_bytes_written", bytes);
+  if (written_in_a_hurry_.size() > kMostWatchedForRepeats) written_in_a_hurry_.clear();
+  if (holdings_.crowded() || room_.is_wary()) {
+    for (const HeldRef& held : pack.held) written_in_a_hurry_.emplace(step, held->version);
+  }
   release(step, pack.held);
   co_return written;
 }

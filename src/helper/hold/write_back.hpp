@@ -66,6 +66,7 @@ class WriteBack {
   Task<> run_writer(Takes takes);
   std::vector<HeldRef> next_pack(const StepName& step, Pending& pending);
   Task<> see_to(StepName step, Pending& pending);
+  Task<> release_repeats(StepName step, std::vector<HeldRef> mine);
   Task<Result<>> write_pack(StepName step, std::vector<HeldRef> mine, bool awaited);
   void note_outcome(const StepName& step, const Result<>& written, bool awaited);
   void put_back(Pending& pending, std::span<const HeldRef> records);
@@ -84,6 +85,7 @@ class WriteBack {
   std::optional<Error> store_error_;  // Of the last write.
   int writes_ = 0;                    // In progress.
   int puts_ = 0;                      // Those of them that have got as far as the store.
+  std::set<std::pair<StepName, RecordVersion>> written_in_a_hurry_;  // Some of the latest.
   uint64_t failures_ = 0;
   uint64_t last_name_ = 0;
   Instant last_move_;  // When a write last ended, or began with none in progress.
