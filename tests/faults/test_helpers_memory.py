@@ -86,3 +86,14 @@ def test_the_limit_on_attributes_is_over_all_writers(capped, names):
         wait_until(lambda: "attributes together" in capped.run("status", check=False).stdout, what="status")
     with contextlib.suppress(tidepool.Error):
         client.close()
+
+
+def test_a_step_of_many_long_texts(capped):
+    text = np.random.default_rng(0).integers(32, 127, 4_000_000, "uint8").tobytes().decode()
+    with tidepool.connect(str(capped.file)) as client:
+        with client.open("jet", writer=0, writers=1).step(0) as step:
+            for field in range(30):
+                step.put(f"t{field}", f"{field}{text}")
+    step = step_of(capped, 0)
+    assert all(step[f"t{field}"][...] == f"{field}{text}" for field in range(30))
+    assert max(file.stat().st_size for file in capped.store.glob("jet/*/steps/*/*.index")) < 100 << 20

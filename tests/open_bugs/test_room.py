@@ -1,15 +1,14 @@
 """Quotas and full stores."""
 
-import shutil
-
 import pytest
 
 import tidepool
 from faults.test_space import await_full_store, small_disk
 from open_bugs.expecting import expect, expect_soon, open_bug
-from support.processes import wait_until
-from support.sized_runs import KIB, MIB, Noise, random_words, steps_of
+from support.bucket import serve_bucket
+from support.sized_runs import KIB, MIB, Noise
 from usage.test_quota_edges import fill_quota
+from usage.test_remains import change_an_attribute_in_each_step, declare_and_delete_runs
 from usage.users import bytes_in
 
 
@@ -39,38 +38,19 @@ def test_blocks_that_wait_in_one_pool_count_in_another(make_pool, connect):
     expect(more <= within / 4, f"{more} blocks were saved after the {within} that reached the quota")
 
 
-@open_bug("a deleted run's declaration stays")
-def test_deleted_runs_leave_no_more_than_the_quota(make_pool):
+@open_bug("in a bucket, a deleted run's declaration stays whole")
+def test_deleted_runs_leave_no_more_than_the_quota_in_a_bucket(make_pool, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", bucket.location)
+        declare_and_delete_runs(pool)
+        pool.kill()
+        left = sum(len(contents) for key, contents in bucket.objects.items() if key.startswith("jet/"))
+    expect(left < 3 * MIB, f"{left} bytes are left")
+
+
+@open_bug("one of several writers may yet name a value that another has replaced")
+def test_the_attributes_of_steps_that_several_writers_gave_go_with_rm(make_pool, connect):
     pool = make_pool()
-    pool.run("quota", "ann", "--store", 2 * MIB)
-    for number in range(5):
-        with tidepool.connect(pool.token("ann")) as ann:
-            ann.open("jet", f"try{number}", writer=0, writers=1, attributes={"deck": "x" * MIB})
-        pool.run("close", "jet", "--run", f"try{number}")
-        pool.run("rm", "jet", "--run", f"try{number}", "--all")
-    expect((left := bytes_in(pool.store / "jet")) < 3 * MIB, f"{left} bytes are left")
-
-
-@open_bug("only packs and control files take the ballast's room")
-def test_a_window_takes_the_room_of_the_ballast(disk, make_pool, connect):
-    pool = make_pool(3, "--store", disk / "store")
-    client = connect(pool.file)
-    client.open("other", writer=0, writers=1)  # The pool is not idle.
-    sim = client.open("sea", writer=0, writers=1)
-    with sim.step(0) as step:
-        step.put("u", random_words(4 * MIB).astype("float32"), lossless=True, max_over=24)
-    tidepool.results(disk / "store")["sea"].wait(0, timeout=60)
-    (disk / "store/.ballast/steps-0").write_bytes(bytes(shutil.disk_usage(disk).free - MIB))
-    sim.finish(0, 60)
-    expect_soon(lambda: list(disk.glob("store/sea.over24/*/manifests/0*")), 8, "the window")
-
-
-@open_bug("changes of attributes outlast their steps")
-def test_the_attributes_of_expired_steps_go(make_pool, connect):
-    pool = make_pool()
-    sim = connect(pool.file).open("jet", writer=0, writers=1, keep_last=1)
-    for number in range(10):
-        with sim.step(number) as step:
-            step.put("u", random_words(4), attributes={"deck": str(number) * 50 * KIB})
-    wait_until(lambda: steps_of(pool) == [9], 60, "the other steps to expire")
-    expect_soon(lambda: bytes_in(pool.store / "jet") < 300 * KIB, 3, "their attributes to go")
+    change_an_attribute_in_each_step(pool, connect(pool.file), 2)
+    pool.run("rm", "jet", "--before", 9)
+    expect(bytes_in(pool.store / "jet/0/attributes") < 150 * KIB, "the attributes have stayed")

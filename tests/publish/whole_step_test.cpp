@@ -166,6 +166,17 @@ TEST_F(WholeStepFiles, AnAttributeThatDoesNotChangeIsStoredOnce) {
   EXPECT_EQ(history.at(21)->at("").at("count").integers.at(0), 10);
 }
 
+TEST_F(WholeStepFiles, AttributesThatPileUpAreNotMergedWithoutLimit) {
+  constexpr StepIndex kSteps = 10;
+  const Attribute log{.reals = std::vector<double>(450'000, 0.1)};
+  for (StepIndex step = 0; step < kSteps; ++step) {
+    ASSERT_TRUE(note_attributes(*store, run.id, step, {{"", {{fmt::format("log{}", step), log}}}}));
+  }
+  const auto sizes = list_numbered(*store, layout::attribute_folder(run.id)).value();
+  for (const auto& [step, size] : sizes) EXPECT_LE(size, 5 * kMaxAttributeBytes);
+  EXPECT_EQ(AttributeHistory(*store, run.id).at(kSteps).value().at("").size(), kSteps);
+}
+
 TEST_F(WholeStepFiles, ALostChangeDoesNotBringTheOlderValueBack) {
   for (int64_t step = 0; step < 2; ++step)
     ASSERT_TRUE(note_attributes(*store, run.id, step, {{"", {{"stage", {.integers = {step}}}}}}));

@@ -1,5 +1,7 @@
 #include "common/store/lasting_attributes.hpp"
 
+#include <set>
+
 #include "common/base/fork_lock.hpp"
 #include "common/format/layout.hpp"
 #include "common/store/packed_parts.hpp"
@@ -10,6 +12,9 @@ namespace tp {
 namespace {
 
 constexpr size_t kMostAttributeLayers = 64;
+// Attributes with new names pile up without limit, so a helper never has all of a run's in memory.
+constexpr uint64_t kMostMergedBytes = 4 * kMaxAttributeBytes;
+constexpr uint64_t kMostComparedBytes = 4 * kMostMergedBytes;  // A value that lies deeper is stored again.
 // Of an empty file beside each file of changes. Without it, a lost one would bring older values back.
 constexpr const char* kWitnessSuffix = ".written";
 
@@ -23,6 +28,14 @@ StepAttributes flatten_layers(const AttributeHistory::Layers& layers) {
   StepAttributes all;
   for (const auto& [step, layer] : layers) lay_over(all, layer->attributes);
   return all;
+}
+
+void lay_under(StepAttributes& over, const StepAttributes& under, const AttributeHistory::Filter& is_wanted) {
+  for (const auto& [owner, attributes] : under) {
+    for (const auto& [name, value] : attributes) {
+      if (is_wanted(owner, name)) over[owner].try_emplace(name, value);
+    }
+  }
 }
 
 // Moves those of `wanted` that `source` has to `values`.
@@ -88,14 +101,25 @@ Result<AttributeChanges> decode_attribute_changes(StepIndex step, ByteSpan bytes
 
 Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const StepAttributes& given,
                          bool are_all) {
-  Result<AttributeHistory::Stack> stack;
-  if (step > 0) stack = AttributeHistory(store, run).stack_at(step - 1);
-  if (!stack) return fail(stack.error());
-  AttributeHistory::Layers& layers = stack->layers;
-  StepAttributes held = flatten_layers(layers);
+  const auto is_given = [&](const std::string& owner, const std::string& name) {
+    return given.contains(owner) && (are_all || given.at(owner).contains(name));
+  };
+  AttributeHistory::Layers layers;  // The newest, which may be merged.
+  StepAttributes held;
   AttributeChanges changes;
+  uint64_t bytes = 0;
+  const auto take = [&](StepIndex earlier, const AttributeHistory::Layer& layer) {
+    lay_under(held, layer->attributes, is_given);
+    bytes += layer->stored_bytes;
+    bytes <= kMostMergedBytes ? void(layers[earlier] = layer) : changes.earlier.push_back(earlier);
+    return bytes < kMostComparedBytes;
+  };
+  const Result<AttributeHistory::Damage> damage =
+      step > 0 ? AttributeHistory(store, run).walk(step - 1, take) : AttributeHistory::Damage();
+  if (!damage) return fail(damage.error());
   // Readers must go on hearing of the damage, and find all again if the file is restored.
-  if (stack->damage) changes.earlier.push_back(stack->damage->first);
+  if (*damage) changes.earlier.push_back((*damage)->first);
+  changes.earlier.resize(std::min<size_t>(changes.earlier.size(), 1));
   for (const auto& [owner, attributes] : given) {
     for (const auto& [name, value] : attributes) {
       const auto known = held[owner].find(name);
@@ -129,14 +153,49 @@ Result<StepAttributes> recall_attributes(Store& store, const RunId& run, StepInd
   }
   AttributeHistory history(store, run);
   StepAttributes values;
+  if (by_step.empty()) return values;
+  const auto is_repeated = [&](const std::string& owner, const std::string& name) {
+    return repeated.contains({owner, name});
+  };
+  // Most still hold, and only those are sure to outlast the step that sent them.
+  const Result<StepAttributes> newest = history.intact_at(published - 1, is_repeated);
+  if (!newest) return fail(newest.error());
   for (auto& [step, wanted] : by_step) {
-    const Result<AttributeHistory::Stack> stack = history.stack_at(step);
-    if (!stack) return fail(stack.error());
-    take_wanted(flatten_layers(stack->layers), wanted, values);
+    take_wanted(*newest, wanted, values);
+    if (wanted.empty()) continue;
+    const Result<StepAttributes> then = history.intact_at(step, is_repeated);
+    if (!then) return fail(then.error());
+    take_wanted(*then, wanted, values);
     if (const Result<> read = take_wanted_from_packs(store, run, step, wanted, values); !read)
       return fail(read.error());
   }
   return values;
+}
+
+// A later step builds only on the files that the last of these steps does, and on later ones.
+Result<> forget_attributes(Store& store, const Declaration& declaration, const StepRange& steps,
+                           StepIndex deleted_from) {
+  if (!forgets_replaced_attributes(declaration) || steps.from >= steps.to) return {};
+  const RunId& run = declaration.id;
+  AttributeHistory history(store, run);
+  const auto add_files_of = [&](StepIndex step, std::set<StepIndex>& files) {
+    return history.walk(
+        step, [&](StepIndex earlier, const auto& /*layer*/) { return files.insert(earlier).second; });
+  };
+  std::set<StepIndex> needed;
+  const Result<AttributeHistory::Damage> damage = add_files_of(steps.to - 1, needed);
+  if (!damage) return fail(damage.error());
+  if (*damage || needed.empty()) return {};
+  std::set<StepIndex> files;
+  if (deleted_from < steps.from) {
+    if (const auto older = add_files_of(steps.from - 1, files); !older) return fail(older.error());
+  }
+  for (StepIndex step = steps.from; step < *needed.rbegin(); ++step) files.insert(step);
+  for (const StepIndex step : files) {  // The oldest first, so that a second attempt finds the rest.
+    if (step < deleted_from || needed.contains(step)) continue;
+    if (Result<> removed = store.remove(layout::attributes(run, step)); !removed) return removed;
+  }
+  return {};
 }
 
 Result<> AttributeHistory::load(StepIndex step, Layers& layers) {
@@ -147,6 +206,7 @@ Result<> AttributeHistory::load(StepIndex step, Layers& layers) {
   if (!bytes) return fail(bytes.error());
   Result<AttributeChanges> changes = decode_attribute_changes(step, bytes->span());
   if (!changes) return fail(Code::kCorrupt, "{}: {}", key, changes.error().message);
+  changes->stored_bytes = bytes->size();
   layers[step] = std::make_shared<const AttributeChanges>(std::move(*changes));
   return {};
 }
@@ -173,25 +233,47 @@ Result<std::optional<StepIndex>> AttributeHistory::last_change(StepIndex step, L
   });
 }
 
-Result<AttributeHistory::Stack> AttributeHistory::stack_at(StepIndex step) {
-  Stack stack;
-  const Result<std::optional<StepIndex>> last = last_change(step, stack.layers);
+Result<AttributeHistory::Damage> AttributeHistory::walk(
+    StepIndex step, const std::function<bool(StepIndex, const Layer&)>& take) {
+  Layers read;
+  const Result<std::optional<StepIndex>> last = last_change(step, read);
   if (!last) return fail(last.error());
-  for (std::optional<StepIndex> next = *last; next;) {
-    Result<> loaded = load(*next, stack.layers);
+  for (std::optional<StepIndex> next = *last; next; read.clear()) {
+    Result<> loaded = load(*next, read);
     if (!loaded && loaded.error().code == Code::kNotFound)
       loaded = fail(Code::kCorrupt, "attributes of {} are lost: {}", to_string(run_), loaded.error().message);
     if (!loaded && loaded.error().code != Code::kCorrupt) return fail(loaded.error());
-    if (!loaded) {
-      stack.damage = {*next, loaded.error()};
-      break;
-    }
-    const std::vector<StepIndex>& earlier = stack.layers.at(*next)->earlier;
-    next = earlier.empty() ? std::nullopt : std::optional(earlier.back());
+    if (!loaded) return Damage({*next, loaded.error()});
+    const Layer& layer = read.at(*next);
+    next =
+        !take(*next, layer) || layer->earlier.empty() ? std::nullopt : std::optional(layer->earlier.back());
   }
+  return Damage();
+}
+
+Result<StepAttributes> AttributeHistory::intact_at(StepIndex step, const Filter& is_wanted) {
+  StepAttributes found;
+  const auto take = [&](StepIndex /*earlier*/, const Layer& layer) {
+    lay_under(found, layer->attributes, is_wanted);
+    return true;
+  };
+  return walk(step, take).map([&](const Damage& /*passed_over*/) { return std::move(found); });
+}
+
+Result<AttributeHistory::Stack> AttributeHistory::stack_at(StepIndex step) {
+  Layers layers;
+  uint64_t bytes = 0;
+  const Result<Damage> damage = walk(step, [&](StepIndex earlier, const Layer& layer) {
+    layers[earlier] = layer;
+    return (bytes += layer->stored_bytes) <= most_bytes_;
+  });
+  if (!damage) return fail(damage.error());
+  if (bytes > most_bytes_)
+    return fail(Code::kInvalid, "the attributes of {} have piled up to over {} MiB", to_string(run_),
+                most_bytes_ >> 20);
   const std::lock_guard lock(fork_lock());
-  recent_ = stack.layers;
-  return stack;
+  recent_ = layers;
+  return Stack{std::move(layers), *damage};
 }
 
 Result<StepAttributes> AttributeHistory::at(StepIndex step) {

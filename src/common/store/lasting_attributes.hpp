@@ -1,10 +1,10 @@
 // An attribute that comes with a whole step holds until a later step gives another value or withdraws it. A
-// step that changes any leaves a file of its changes outside its own folder, where deleting steps does not
-// reach. Every call blocks.
+// step that changes any leaves a file of its changes outside its own folder, which stays for as long as
+// a later step needs it. Every call blocks.
 #pragma once
 
 #include "common/format/part.hpp"
-#include "common/store/store.hpp"
+#include "common/store/deletions.hpp"
 
 namespace tp {
 
@@ -13,6 +13,7 @@ struct AttributeChanges {
   std::vector<StepIndex> earlier;
   StepAttributes attributes;
   MSGPACK_DEFINE(earlier, attributes)
+  uint64_t stored_bytes = 0;  // Of the file that they were read from.
 
   [[nodiscard]] uint16_t format_version() const;
 };
@@ -29,16 +30,29 @@ Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const S
 Result<StepAttributes> recall_attributes(Store& store, const RunId& run, StepIndex published,
                                          const RepeatedAttributes& repeated);
 
+// Removes the files that no step needs once these are deleted. So are all from `deleted_from` up to them.
+Result<> forget_attributes(Store& store, const Declaration& declaration, const StepRange& steps,
+                           StepIndex deleted_from);
+
 // Thread-safe. It remembers the files that it read last, since the next step mostly needs the same.
 class AttributeHistory {
  public:
-  AttributeHistory(Store& store, RunId run) : store_(store), run_(std::move(run)) {}
+  // stack_at() and at() fail if they would have to read more than `most_bytes`.
+  AttributeHistory(Store& store, RunId run, uint64_t most_bytes = UINT64_MAX)
+      : store_(store), run_(std::move(run)), most_bytes_(most_bytes) {}
 
-  using Layers = std::map<StepIndex, std::shared_ptr<const AttributeChanges>>;
+  using Layer = std::shared_ptr<const AttributeChanges>;
+  using Layers = std::map<StepIndex, Layer>;
+  using Damage = std::optional<std::pair<StepIndex, Error>>;  // A layer that cannot be read.
+  using Filter = std::function<bool(const std::string& owner, const std::string& name)>;
   struct Stack {
     Layers layers;
-    std::optional<std::pair<StepIndex, Error>> damage;  // The layer under those, if it cannot be read.
+    Damage damage;  // Under those.
   };
+  // Gives `take` a published step's layers one at a time, newest first, until it returns false.
+  Result<Damage> walk(StepIndex step, const std::function<bool(StepIndex, const Layer&)>& take);
+  // Those that are wanted, as far as they lie above any damage.
+  Result<StepAttributes> intact_at(StepIndex step, const Filter& is_wanted);
   // The changes that make up the attributes of a published step.
   Result<Stack> stack_at(StepIndex step);
   // With its withdrawals, which bear on declared attributes too.
@@ -50,6 +64,7 @@ class AttributeHistory {
 
   Store& store_;
   RunId run_;
+  uint64_t most_bytes_;
   // Guarded by fork_lock().
   Layers recent_;
   std::vector<StepIndex> changes_;  // All of the steps before `listed_`.

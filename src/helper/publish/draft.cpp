@@ -30,6 +30,22 @@ class Drafter {
  public:
   explicit Drafter(StepDraft& draft) : draft_(draft), whole_(*draft.manifest.whole), forms_(whole_.forms) {}
 
+  // Texts take as much memory as a range has, so those of all but the last go to a file of their own.
+  Result<> add(const StepSum& sum, const PutValues& put_values) {
+    std::vector<std::string>& files = draft_.manifest.files;
+    const bool has_own_file = sum.range.until && put_values;
+    value_file_ = has_own_file ? static_cast<uint32_t>(files.size()) : whole_.index_file;
+    add(sum);
+    if (draft_.fault || !has_own_file || value_bytes_ == 0) return {};
+    value_bytes_ = 0;
+    return put_values(std::exchange(draft_.index.values, {})).map([&](const std::string& name) {
+      files.push_back(name);
+    });
+  }
+
+  [[nodiscard]] uint64_t memory() const { return section_bytes_ + value_bytes_; }
+
+ private:
   void add(const StepSum& sum) {
     arranger_.emplace(sum);
     for (const auto& [key, total] : sum.fields) {
@@ -40,9 +56,6 @@ class Drafter {
     for (const auto& [key, attribute] : sum.attributes) add(key.first, key.second, attribute);
   }
 
-  [[nodiscard]] uint64_t memory() const { return section_bytes_ + value_bytes_; }
-
- private:
   void add(const FieldTotal& total, uint32_t level) {
     auto [kind, form] = total.form.first().second;
     if (const auto& other = total.value.dissent())
@@ -146,7 +159,7 @@ class Drafter {
     IndexLayout layout;
     IndexChunks chunks;
     if (field.cells > 0) {
-      layout = {{seat}, {whole_.index_file}, {field.boxes = 1}};
+      layout = {{seat}, {value_file_}, {field.boxes = 1}};
       layout.add_box(box, 1);
       chunks.gaps = {static_cast<int64_t>(value_bytes_)};
     }
@@ -170,6 +183,7 @@ class Drafter {
   std::optional<Arranger> arranger_;
   std::map<std::string, std::pair<std::string, std::shared_ptr<const Arrangement>>>
       tables_;  // First columns.
+  uint32_t value_file_ = 0;
   uint64_t value_bytes_ = 0;
   uint64_t section_bytes_ = 0;  // But for layouts, which fields share.
 };
@@ -213,7 +227,7 @@ StepDraft draft_blocks(const Declaration& declaration, StepIndex step,
 
 Result<StepDraft> draft_whole_step(const Declaration& declaration, StepIndex step,
                                    std::span<const PackedRecord> parts, StepSum& sum,
-                                   const SumPacks& sum_packs) {
+                                   const SumPacks& sum_packs, const PutValues& put_values) {
   if (!has_every_part(declaration, parts))
     return fail(Code::kUnavailable, "some of its parts were not collected");
   const std::span<const PackedRecord> endings = parts.first(declaration.writers);
@@ -229,12 +243,13 @@ Result<StepDraft> draft_whole_step(const Declaration& declaration, StepIndex ste
   draft.index.described.id = declaration.id;
   for (const PackedRecord& ending : endings) draft.index.endings.push_back(ending.entry.header.digest);
   Drafter drafter(draft);
-  drafter.add(sum);
+  if (const Result<> added = drafter.add(sum, put_values); !added) return fail(added.error());
   while (!draft.fault && sum.range.until) {
     sum = sum.next_range();
     if (const Result<> summed = sum_packs(sum, drafter.memory()); !summed) return fail(summed.error());
     draft.fault = sum.find_disagreement();
-    if (!draft.fault) drafter.add(sum);
+    if (draft.fault) break;
+    if (const Result<> added = drafter.add(sum, put_values); !added) return fail(added.error());
   }
   if (draft.fault) return draft;
   return list_for_analyses(draft).map([&] { return std::move(draft); });

@@ -31,12 +31,14 @@ struct StepDraft {
 StepDraft draft_blocks(const Declaration& declaration, StepIndex step, std::span<const PackedRecord> records);
 // Adds the step's packs to a sum that has none. It is told how much memory the draft has so far.
 using SumPacks = std::function<Result<>(StepSum& sum, uint64_t drafted_bytes)>;
+// Stores the chunks of some scalars and texts in a file of the step, and gives its name.
+using PutValues = std::function<Result<std::string>(const Buffers& values)>;
 
 // `parts` are those that count, in slot order, and `sum` has them all. If its range ends early, it is
 // replaced by those of the following ranges in turn.
 Result<StepDraft> draft_whole_step(const Declaration& declaration, StepIndex step,
                                    std::span<const PackedRecord> parts, StepSum& sum,
-                                   const SumPacks& sum_packs = {});
+                                   const SumPacks& sum_packs = {}, const PutValues& put_values = {});
 
 // The index file of an analysed whole step. Completes the manifest, which then names it.
 Buffers finish_index(Manifest& manifest, IndexDraft index, std::string file_name);

@@ -16,13 +16,10 @@ Procession::Marks marks_among(const StepAttributes& attributes) {
 
 // A damaged file of attributes must not keep later steps from being published.
 Result<Procession::Marks> read_lasting_marks(Store& store, const RunId& run, StepIndex steps) {
-  return AttributeHistory(store, run).stack_at(steps - 1).map([](const AttributeHistory::Stack& stack) {
-    Procession::Marks marks;
-    for (const auto& [step, layer] : stack.layers) {
-      for (const auto& [field, mark] : marks_among(layer->attributes)) marks[field] = mark;
-    }
-    return marks;
-  });
+  const auto is_mark = [](const std::string& /*owner*/, const std::string& name) {
+    return name == kMissingValue;
+  };
+  return AttributeHistory(store, run).intact_at(steps - 1, is_mark).map(marks_among);
 }
 
 // A value that is sent never repeats one that was only named, since that may not have been found.

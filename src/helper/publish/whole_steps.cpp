@@ -54,6 +54,16 @@ Result<> add_summed_pack(Store& store, const std::shared_ptr<Gathering>& gatheri
                                  gathering->part_bytes + drafted_bytes + gathering->sum.memory_to_draft());
 }
 
+Result<> put_index(Store& store, const StepName& step, const std::string& name, const Buffers& file) {
+  const auto put = [&](const std::string& key) { return put_in_room(store, step, key, file); };
+  return write_run_file(store, step.run, layout::step_file(step.run, step.step, name), put)
+      .and_then([&](bool is_in_folder) {
+        return is_in_folder ? tidy_if_published(store, step)
+                            : fail(Code::kUnavailable, "the run's folder is not in the store");
+      })
+      .map([](bool /*published*/) {});
+}
+
 // It frees its input too, which would take too long on the loop.
 Result<StepDraft> draft_gathered(Store& store, const std::shared_ptr<Gathering>& gathering) {
   const auto sum_packs = [&](const StepSum& sum, uint64_t drafted_bytes) -> Result<> {
@@ -67,8 +77,14 @@ Result<StepDraft> draft_gathered(Store& store, const std::shared_ptr<Gathering>&
     return {};
   };
   const Declaration& declaration = gathering->run->declaration;
+  // Named by its bytes, so that attempts which fail leave only one.
+  const auto put_values = [&](const Buffers& values) {
+    std::string name = name_by_contents(values, ".index");
+    return put_index(store, {declaration.id, gathering->step}, name, values).map([&] { return name; });
+  };
   const auto draft_sum = [&] {
-    return draft_whole_step(declaration, gathering->step, gathering->parts, gathering->sum, sum_packs);
+    return draft_whole_step(declaration, gathering->step, gathering->parts, gathering->sum, sum_packs,
+                            put_values);
   };
   Result<StepDraft> draft = draft_sum();
   if (draft && draft->fault) {
@@ -89,16 +105,6 @@ Result<StepDraft> draft_gathered(Store& store, const std::shared_ptr<Gathering>&
 Result<Buffers> finish_draft(Store& /*store*/, const std::shared_ptr<StepDraft>& draft,
                              const std::string& name) {
   return finish_index(draft->manifest, std::move(draft->index), name);
-}
-
-Result<> put_index(Store& store, const StepName& step, const std::string& name, const Buffers& file) {
-  const auto put = [&](const std::string& key) { return put_in_room(store, step, key, file); };
-  return write_run_file(store, step.run, layout::step_file(step.run, step.step, name), put)
-      .and_then([&](bool is_in_folder) {
-        return is_in_folder ? tidy_if_published(store, step)
-                            : fail(Code::kUnavailable, "the run's folder is not in the store");
-      })
-      .map([](bool /*published*/) {});
 }
 
 }  // namespace

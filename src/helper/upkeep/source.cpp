@@ -5,6 +5,9 @@
 namespace tp::upkeep {
 namespace {
 
+// A window's plan has several copies of those of several steps in memory.
+constexpr uint64_t kMostAttributesOfAStep = 8 * kMaxAttributeBytes;
+
 Result<std::shared_ptr<const Manifest>> published_manifest(Store& store, const Declaration& run,
                                                            StepIndex index) {
   Result<std::optional<Manifest>> manifest = read_manifest(store, run, index);
@@ -21,7 +24,7 @@ Result<Source> Source::open(const Run& run) {
   Source source(run);
   source.store_ = borrow_store(store);
   source.info_ = std::make_shared<const RunInfo>(run.info());
-  source.attributes_ = std::make_shared<AttributeHistory>(store, run.id());
+  source.attributes_ = std::make_shared<AttributeHistory>(store, run.id(), kMostAttributesOfAStep);
   Result<Marks> marks = read_marks(store, run.id());
   if (!marks) return fail(marks.error());
   const Result<StepRange> cleared = marks->has_intact ? StepRange{} : cleared_steps(store, run.info());

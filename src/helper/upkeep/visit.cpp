@@ -257,7 +257,8 @@ Result<> Visit::thin(const Rules& rules, const TimeOfDay& now) {
   if (thinning.due_unix_ms) come_back_at(*thinning.due_unix_ms, now);
   if (const Result<Removed> dropped = remove_published(*run_, thinning.drops, false); went_well(dropped)) {
     report_.deleted += dropped->steps;
-    note_.dropped = thinning.note.dropped;
+    if (went_well(dropped->unrecorded ? fail(*dropped->unrecorded) : Result<>()))
+      note_.dropped = thinning.note.dropped;
   }
   if (const StepIndex end = thinning.note.expired; end > note_.expired) {
     const Result<bool> done =

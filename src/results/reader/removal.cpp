@@ -11,11 +11,15 @@
 namespace tp {
 namespace {
 
-Result<> remove_files(Store& store, const RunId& run, StepIndex step, Removed& removed) {
+// A whole step's index has its digests, so it stays until those are kept.
+enum class Indexes : uint8_t { kGo, kStay };
+
+Result<> remove_files(Store& store, const RunId& run, StepIndex step, Removed& removed,
+                      Indexes indexes = Indexes::kGo) {
   const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(run, step));
   if (!files) return fail(files.error());
   for (const StoreEntry& file : *files) {
-    if (file.is_folder) continue;
+    if (file.is_folder || (indexes == Indexes::kStay && file.is_file_ending(".index"))) continue;
     if (Result<> done = store.remove(layout::step_file(run, step, file.name)); !done) return done;
     removed.bytes += file.size;
   }
@@ -23,13 +27,14 @@ Result<> remove_files(Store& store, const RunId& run, StepIndex step, Removed& r
 }
 
 // The oldest step's first.
-Result<> remove_files(const Run& run, const StepRange& steps, Removed& removed) {
+Result<> remove_files(const Run& run, const StepRange& steps, Removed& removed,
+                      Indexes indexes = Indexes::kGo) {
   const Result<std::vector<StoreEntry>> folders = run.store().list(layout::steps_folder(run.id()));
   if (!folders) return fail(folders.error());
   for (const StoreEntry& folder : *folders) {
     const std::optional<StepIndex> step = layout::number_in(folder.name);
     if (!step || !steps.has(*step)) continue;
-    if (Result<> done = remove_files(run.store(), run.id(), *step, removed); !done) return done;
+    if (Result<> done = remove_files(run.store(), run.id(), *step, removed, indexes); !done) return done;
   }
   return {};
 }
@@ -73,29 +78,74 @@ Result<ManifestSizes> probe_manifests(const Run& run, std::span<const StepIndex>
 // Whether a rank that sends one of the steps again can be told that it is saved.
 enum class Resends : uint8_t { kAreAnswered, kAreRefused };
 
+Indexes indexes_without_tombstones(Resends resends) {
+  return resends == Resends::kAreAnswered ? Indexes::kStay : Indexes::kGo;
+}
+
+Result<> remove_late_dates(const Run& run, std::span<const StepIndex> steps) {
+  const std::string folder = late_dates_folder(run.id());
+  return run.store().list(folder).and_then([&](const std::vector<StoreEntry>& dates) {
+    return run.store().overlap(dates.size(), [&](size_t at) {
+      const bool goes =
+          std::ranges::binary_search(steps, layout::number_in(dates[at].name).value_or(kMaxSteps));
+      return goes ? run.store().remove(folder + '/' + dates[at].name) : Result<>();
+    });
+  });
+}
+
+// They are marked as deleted by now.
+Result<> remove_attributes(const Run& run, std::span<const StepIndex> steps) {
+  if (steps.empty() || !forgets_replaced_attributes(run.declaration())) return {};
+  std::vector<StepRange> each;
+  for (const StepIndex step : steps) each.push_back({step, step + 1});
+  Marks going;
+  going.add(each);
+  return read_marks(run.store(), run.id()).and_then([&](const Marks& marks) {
+    Result<> done;
+    for (const StepRange& range : going.deleted) {
+      const auto mark = std::ranges::upper_bound(marks.deleted, range.from, {}, &StepRange::to);
+      if (done && marks.cover(range.from))
+        done = forget_attributes(run.store(), run.declaration(), range, mark->from);
+    }
+    return done;
+  });
+}
+
+// If the store has room for their mark but not for their digests, the steps keep the manifests and indexes
+// that have those, and `removed` says so.
 Result<> write_tombstones(const Run& run, std::span<const StepRange> steps, const ManifestSizes& sizes,
-                          Resends resends) {
+                          Resends resends, Removed& removed) {
   Store& store = run.store();
   std::vector<StepIndex> there = each_step_in(steps);
   std::erase_if(there, [&](StepIndex step) { return has_tombstone(sizes, step); });
-  const Result<> kept = store.overlap(resends == Resends::kAreAnswered ? there.size() : 0, [&](size_t at) {
-    return keep_step_digests(store, run.declaration(), there[at]);
-  });
-  // In a store that has no room even for the digests, making room comes first.
+  const auto keep_digests = [&](size_t at) {
+    return resends == Resends::kAreAnswered ? keep_step_digests(store, run.declaration(), there[at])
+                                            : Result<>();
+  };
+  const Result<> kept = store.overlap(there.size(), keep_digests);
   if (!kept && kept.error().code != Code::kNoSpace) return kept;
-  if (Result<> marked = mark_deleted(store, run.id(), steps); !marked) return marked;
-  for (const StepIndex step : there) {
-    if (Result<> done = store.put(layout::manifest(run.id(), step), {}); !done) return done;
+  Result<> done = mark_deleted(store, run.id(), steps)
+                      .and_then([&] { return remove_late_dates(run, there); })
+                      .and_then([&] { return remove_attributes(run, there); });
+  for (size_t at = 0; done && !kept && at < there.size(); ++at)
+    done = remove_files(store, run.id(), there[at], removed, Indexes::kStay);
+  for (size_t at = 0; done && at < there.size(); ++at) {
+    done = kept ? kept : keep_digests(at);
+    if (!done && done.error().code == Code::kNoSpace) {
+      removed.unrecorded = done.error();
+      return {};
+    }
+    if (done) done = store.put(layout::manifest(run.id(), there[at]), {});
   }
   // A tombstone from an interrupted attempt may be visible and not yet durable.
-  return store.sync(layout::manifest_folder(run.id()));
+  return done.and_then([&] { return store.sync(layout::manifest_folder(run.id())); });
 }
 
-Result<> write_tombstones(const Run& run, const StepRange& steps, Resends resends = Resends::kAreRefused) {
+Result<> write_tombstones(const Run& run, const StepRange& steps, Resends resends, Removed& removed) {
   if (steps.from >= steps.to) return {};
   return list_numbered(run.store(), layout::manifest_folder(run.id()))
       .and_then([&](const ManifestSizes& sizes) {
-        return write_tombstones(run, {&steps, 1}, sizes, resends);
+        return write_tombstones(run, {&steps, 1}, sizes, resends, removed);
       });
 }
 
@@ -106,14 +156,15 @@ Result<> remove_intact_mark(const Run& run) {
 
 // For a run of an earlier release that has no mark to spare, in a full store. A step reads as damaged until
 // its deletion is recorded, so that is tried after each.
-Result<> remove_unmarked(const Run& run, const StepRange& steps, const StepRange& published,
-                         Removed& removed) {
+Result<> remove_unmarked(const Run& run, const StepRange& steps, const StepRange& published, Removed& removed,
+                         Resends resends) {
+  const Indexes indexes = indexes_without_tombstones(resends);
   Result<> written;
   for (StepIndex step = published.from; step < published.to; ++step) {
     const uint64_t freed = removed.bytes;
-    if (Result<> done = remove_files(run.store(), run.id(), step, removed); !done) return done;
+    if (Result<> done = remove_files(run.store(), run.id(), step, removed, indexes); !done) return done;
     if (removed.bytes == freed && step + 1 < published.to) continue;
-    written = write_tombstones(run, published);
+    written = write_tombstones(run, published, resends, removed);
     if (written) break;
   }
   if (!written) {
@@ -121,7 +172,7 @@ Result<> remove_unmarked(const Run& run, const StepRange& steps, const StepRange
     removed.unrecorded->message +=
         ". Until then they read as damaged, since an earlier release declared the run";
   }
-  return remove_files(run, steps, removed);
+  return remove_files(run, steps, removed, removed.unrecorded ? indexes : Indexes::kGo);
 }
 
 // Only once no step depends on its absence.
@@ -147,17 +198,20 @@ Result<> remove(const Run& run, const std::vector<StepState>& listed, const Step
   const StepRange published{steps.from, std::min<StepIndex>(steps.to, listed.size())};
   for (StepIndex step = published.from; step < published.to; ++step)
     removed.steps += listed[step] == StepState::kDeleted ? 0 : 1;
-  Result<> written = write_tombstones(run, published, resends);
+  Result<> written = write_tombstones(run, published, resends, removed);
+  const Indexes indexes = indexes_without_tombstones(resends);
   if (!written) {  // The store may be full.
     if (steps.from < first_unneeded(run.store(), run.declaration()).value_or(1)) return written;
     const Result<std::optional<Buffers>> mark = intact_mark_contents(run.store(), run.info());
     if (mark && !*mark && written.error().code == Code::kNoSpace)
-      return remove_unmarked(run, steps, published, removed);
+      return remove_unmarked(run, steps, published, removed, resends);
     if (!mark || !*mark || !remove_intact_mark(run)) return written;  // See cleared_steps().
+    if (Result<> done = remove_files(run, steps, removed, indexes); !done) return done;
+    written = write_tombstones(run, published, resends, removed);
   }
-  if (Result<> done = remove_files(run, steps, removed); !done) return done;
-  if (!written) written = write_tombstones(run, published, resends);
   if (written) {
+    if (Result<> done = remove_files(run, steps, removed, removed.unrecorded ? indexes : Indexes::kGo); !done)
+      return done;
     // The steps are deleted either way. If others have taken the room meanwhile, the next deletion does it.
     std::ignore = restore_intact_mark(run);
     return {};
@@ -173,6 +227,17 @@ Result<std::vector<std::string>> folders_of_remains(const Run& run) {
     folders.push_back(layout::digest_folder(run.id()));
     folders.push_back(late_dates_folder(run.id()));
     return std::move(folders);
+  });
+}
+
+// Only readers need long attributes. In any store but one folder, a late write could hit the run's namesake.
+Result<> abridge_declaration(const Run& run) {
+  RunInfo info = run.info();
+  info.declaration = std::move(info.declaration).abridged();
+  if (info.declaration.attribute_bytes() >= run.declaration().attribute_bytes()) return {};
+  return is_folder_store(run.store()).and_then([&](bool is_folder) {
+    return is_folder ? run.store().put(layout::declaration(run.id()), {wrap(FileKind::kRunInfo, info)})
+                     : Result<>();
   });
 }
 
@@ -196,7 +261,7 @@ Result<Removed> remove_published(const Run& run, std::span<const StepRange> step
   if (each.empty()) return removed;
   const Result<ManifestSizes> sizes = probe_manifests(run, each);
   if (!sizes) return fail(sizes.error());
-  Result<> done = write_tombstones(run, steps, *sizes, Resends::kAreAnswered);
+  Result<> done = write_tombstones(run, steps, *sizes, Resends::kAreAnswered, removed);
   if (!done && are_oldest && done.error().code == Code::kNoSpace) {
     return list_steps(run.store(), run.info())
         .and_then([&](const std::vector<StepState>& listed) {
@@ -206,7 +271,7 @@ Result<Removed> remove_published(const Run& run, std::span<const StepRange> step
   }
   for (const StepIndex step : each) {
     removed.steps += has_tombstone(*sizes, step) ? 0 : 1;
-    if (done) done = remove_files(run.store(), run.id(), step, removed);
+    if (done && !removed.unrecorded) done = remove_files(run.store(), run.id(), step, removed);
   }
   return done.map([&] { return removed; });
 }
@@ -282,6 +347,7 @@ Result<Removed> remove_remains(const Run& run) {
   for (const std::string& folder : *folders) {
     if (done) done = remove_numbered(run, folder, removed);
   }
+  if (done) std::ignore = abridge_declaration(run);  // The run is deleted either way.
   // It may have been this run's. Helpers put back what others need.
   if (done) std::ignore = drop_step_ballast(run.store());
   return done.map([&] { return removed; });
