@@ -90,6 +90,19 @@ def test_steps_expire_while_the_oldest_helper_lacks_the_store(make_site, connect
     wait_until(lambda: steps_of(site) == [2], 15 if fault is FAILS else 30, "two steps to expire")
 
 
+@pytest.mark.parametrize("hangs", [".over2/", ".upkeep/runs/"], ids=["share", "visit"])
+def test_a_hung_mount_holds_up_no_window_for_long(make_site, connect, hangs):
+    site, names = make_site(3), [f"jet{number}" for number in range(8)]
+    sims = [connect(site.file).open(name, writer=0, writers=1, keep_last=9) for name in names]
+    for sim, name in zip(sims, names):
+        write_step(sim, 0, mean_over=2)
+        published(site, name, 0)
+    site.running()[-1].shim.set(Call.READ | Call.WRITE, hangs, **HANGS)
+    for sim in sims:
+        sim.finish(0, 60)
+    wait_until(lambda: all(steps_of(site, f"{name}.over2") for name in names), 55, "every window")
+
+
 def test_windows_go_on_while_the_oldest_helper_reaches_no_other(make_site, connect):
     site = make_site(4)
     site.running()[0].shim.set(Call.REQUEST, VISIT_RUN, error=errno.EHOSTUNREACH)

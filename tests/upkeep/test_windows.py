@@ -326,7 +326,6 @@ def test_a_name_is_not_free_while_its_former_owners_windows_are_there(pool):
     job("root")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier run's windows keep the run's name")
 def test_a_run_s_name_gives_its_own_windows(pool):
     write(pool, "again", range(4), put_number)
     closed_windows(pool.store, "again.over4")
@@ -335,6 +334,7 @@ def test_a_run_s_name_gives_its_own_windows(pool):
     wait_until(write(pool.up(), "again", range(4), lambda step, n: put_number(step, n + 10)).closed)
     pool.run("upkeep", "again")
     assert tidepool.results(pool.store).run("again.over4", "0")[0]["u_mean"][0] == 11.5
+    assert [run[0]["u_mean"][0] for run in tidepool.results(pool.store).runs("again.over4")] == [1.5, 11.5]
 
 
 @pytest.mark.parametrize("language", ["cpp", "fortran"])

@@ -159,6 +159,17 @@ Result<bool> fits_beside_step_ballast(Store& store, uint64_t bytes, uint64_t bal
   return true;
 }
 
+Result<bool> has_step_ballast(Store& store) {
+  for (Store* shard : store.parts()) {
+    Result<bool> has = shard->list(kBallastFolder).map([](const std::vector<StoreEntry>& pieces) {
+      return std::ranges::any_of(
+          pieces, [](const StoreEntry& piece) { return !piece.name.starts_with(kControlPiece); });
+    });
+    if (has != false) return has;
+  }
+  return false;
+}
+
 Result<> drop_step_ballast(Store& store) {
   for (Store* shard : store.parts()) {
     const Result<std::vector<StoreEntry>> pieces = shard->list(kBallastFolder);

@@ -24,6 +24,7 @@ Result<> restore_control_ballast(Store& store);
 Result<bool> grow_step_ballast(Store& store, uint64_t bytes, uint64_t seed);
 // Whether so many more bytes fit at a moment when that ballast is whole. kNoSpace if they do not fit at all.
 Result<bool> fits_beside_step_ballast(Store& store, uint64_t bytes, uint64_t ballast, uint64_t seed);
+Result<bool> has_step_ballast(Store& store);
 Result<> drop_step_ballast(Store& store);
 
 }  // namespace tp

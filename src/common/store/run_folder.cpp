@@ -1,9 +1,12 @@
 #include "common/store/run_folder.hpp"
 
+#include <cstdio>
+
 #include "common/format/layout.hpp"
 #include "common/store/declarations.hpp"
 #include "common/store/held_folder.hpp"
 #include "common/store/keys.hpp"
+#include "common/store/store_root.hpp"
 
 namespace tp {
 
@@ -119,6 +122,19 @@ Result<> RunFolder::sync(const std::string& folder) {
   const auto sync = [&] { return store_.sync(folder); };
   if (!guards(folder)) return sync();
   return holding([&](bool is_held) { return is_held ? check().and_then(sync) : sync(); });
+}
+
+Result<bool> rename_run(Store& store, const RunId& run, const std::string& name) {
+  if (Result<bool> is_folder = is_folder_store(store); is_folder != true) return is_folder;
+  const Result<Descriptor> root = store.root().and_then(&StoreRoot::open);
+  if (!root) return fail(root.error());
+  const std::string from = layout::home_folder(run);
+  const std::string to = layout::home_folder({run.name, name});
+  if (Result<bool> is_there = is_in_store(store, run); is_there != true) return is_there;
+  if (::renameat(root->number(), from.c_str(), root->number(), to.c_str()) == 0)
+    return store.sync(layout::name_folder(run.name)).map([] { return true; });
+  if (errno == ENOTEMPTY || errno == EEXIST || errno == ENOENT) return false;
+  return fail(Code::kUnavailable, "cannot rename {}: {}", from, std::generic_category().message(errno));
 }
 
 }  // namespace tp

@@ -60,6 +60,10 @@ class RunFolder final : public ForwardingStore {
   std::atomic<bool> is_name_marked_ = false;
 };
 
+// Gives the run's folder another name, as a user may. False if the store has no rename, or that name is
+// taken. So rivals that want one name for a run move no namesake of it.
+Result<bool> rename_run(Store& store, const RunId& run, const std::string& name);
+
 // Makes `work(folder, args...)` a piece of work on the whole store, as Node::in_store() takes it.
 template <class Work>
 auto in_folder_of(RunId run, Work work) {

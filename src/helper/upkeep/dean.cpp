@@ -128,8 +128,8 @@ Task<> Dean::send(Rota::Assignment assignment) {
   const auto on_progress = [this, note = assignment.note](uint64_t progress) {
     if (progress == VisitRun::kAwaitsShares && at_windows_.insert(note).second) changed_.ring();
   };
-  node_.ask((*chosen)->identity.address, VisitRun{assignment.note, assignment.run}, kPatience, answers, 0,
-            on_progress);
+  node_.ask((*chosen)->identity.address, VisitRun{assignment.note, assignment.run, assignment.failures},
+            kPatience, answers, 0, on_progress);
   const Answer<VisitReport> answer = co_await answers;
   at_windows_.erase(assignment.note);
   is_unheard_ = !answer.result;

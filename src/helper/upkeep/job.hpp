@@ -27,16 +27,17 @@ class WatchedStore final : public ForwardingStore {
   std::atomic<bool> is_abandoned_ = false;
 };
 
-// Work for a caller, who hears heartbeats unless the store hangs here.
+// Work for a caller, who hears heartbeats unless the store hangs here: it has had no call for `longest_call`.
 class Job {
  public:
-  Job(Node& node, Caller caller, Lane lane = Lane::kUpkeep) : node_(node), lane_(lane) {
+  Job(Node& node, Caller caller, Lane lane, Duration longest_call = kLongestStoreCall)
+      : node_(node), lane_(lane), longest_call_(std::min(longest_call, kLongestStoreCall)) {
     scope_.spawn(beat(std::move(caller)));
   }
   ~Job() { store_->abandon(); }
 
   [[nodiscard]] Store& store() const { return *store_; }
-  [[nodiscard]] bool hangs() const { return moved_ && node_.loop.now() > *moved_ + kLongestStoreCall; }
+  [[nodiscard]] bool hangs() const { return moved_ && node_.loop.now() > *moved_ + longest_call_; }
 
   // `work` must own all that it uses, but for store().
   template <class Work>
@@ -65,6 +66,7 @@ class Job {
 
   Node& node_;
   Lane lane_;
+  Duration longest_call_;
   std::shared_ptr<WatchedStore> store_ = std::make_shared<WatchedStore>();
   std::optional<Instant> moved_;  // While it blocks.
   Scope scope_;

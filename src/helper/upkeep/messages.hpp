@@ -26,7 +26,8 @@ struct VisitRun {
   using Reply = VisitReport;
   std::string note;
   std::optional<RunId> run;
-  MSGPACK_DEFINE(note, run)
+  uint32_t earlier_tries = 0;
+  MSGPACK_DEFINE(note, run, earlier_tries)
 };
 
 struct ReadClock {
@@ -45,7 +46,8 @@ struct ComputeShare {
   };
   Share share;
   std::string owner;
-  MSGPACK_DEFINE(share, owner)
+  uint32_t earlier_tries = 0;  // At any share of the window, by helpers that fell silent.
+  MSGPACK_DEFINE(share, owner, earlier_tries)
 };
 
 }  // namespace tp::upkeep

@@ -10,6 +10,23 @@
 namespace tp::upkeep {
 namespace {
 
+std::string name_with_uid(const RunId& run) {
+  return with_suffix(run.run, fmt::format("-{:08x}", static_cast<uint64_t>(run.uid) >> 32));
+}
+
+// The windows of an earlier run of the same name may have outlived its folder. Open ones may yet get more.
+Result<> move_namesake_aside(Store& store, const RunId& windows) {
+  const Result<RunInfo> there = read_run_info(store, windows.by_name());
+  if (!there) return there.error().code == Code::kNotFound ? Result<>() : fail(there.error());
+  const RunId& earlier = there->declaration.id;
+  if (comes_from(earlier.uid, windows.uid)) return {};
+  return has_file(store, layout::closed(earlier))
+      .and_then([&](bool is_closed) {
+        return is_closed ? rename_run(store, earlier, name_with_uid(earlier)) : false;
+      })
+      .map([](bool /*has_moved*/) {});
+}
+
 Result<RunInfo> declare_windows(Store& store, const Run& source, uint32_t length, uint64_t first) {
   const std::string name = name_of_windows(source.id().name, length);
   const Result<std::string> owner =
@@ -17,12 +34,16 @@ Result<RunInfo> declare_windows(Store& store, const Run& source, uint32_t length
   if (!owner) return fail(owner.error());
   if (*owner != source.info().owner) return fail(Code::kDenied, "the name '{}' is another user's", name);
   RunInfo mine{{.id = id_of_windows(source.id(), length), .writers = 1}, *owner, source.info().sequence};
-  const auto uid = static_cast<uint64_t>(mine.declaration.id.uid);
   mine.declaration.attributes = {{kWindowStepsAttribute, {.integers = {length}}},
                                  {kFirstWindowAttribute, {.integers = {static_cast<int64_t>(first)}}}};
-  // The windows of an earlier run of the same name may have outlived its folder.
-  for (const std::string& run :
-       {source.id().run, with_suffix(source.id().run, fmt::format("-{:08x}", uid >> 32))}) {
+  std::vector<std::string> names{source.id().run, name_with_uid(mine.declaration.id)};
+  // An earlier visit may have had to take the second.
+  const Result<bool> has_second = has_file(store, layout::declaration({name, names.back()}));
+  const Result<> freed = has_second.and_then(
+      [&](bool has) { return has ? Result<>() : move_namesake_aside(store, mine.declaration.id); });
+  if (!freed) return fail(freed.error());
+  if (*has_second) names.erase(names.begin());
+  for (const std::string& run : names) {
     mine.declaration.id.run = run;
     Result<RunInfo> declared = declare_run(store, mine);
     if (!declared) return declared;

@@ -2,10 +2,12 @@
 
 #include "common/format/layout.hpp"
 #include "common/store/run_folder.hpp"
+#include "helper/hold/step_files.hpp"
 #include "helper/node/tidy.hpp"
 #include "helper/upkeep/accumulator.hpp"
 #include "helper/upkeep/cover.hpp"
 #include "helper/upkeep/source.hpp"
+#include "helper/upkeep/window_room.hpp"
 
 namespace tp::upkeep {
 namespace {
@@ -199,15 +201,16 @@ void merge_into(WindowResult& total, WindowResult share) {
 
 Result<std::string> put_window_file(Store& store, const WindowName& window, const Buffers& contents,
                                     std::string_view suffix) {
-  std::vector<Digest> pieces(contents.size());
-  std::ranges::transform(contents, pieces.begin(),
-                         [](const Buffer& piece) { return digest_of(piece.span()); });
-  const Digest digest = digest_of(std::as_bytes(std::span(pieces)));
-  const std::string name = fmt::format("{:016x}{:016x}{}", digest.high, digest.low, suffix);
+  const std::string name = name_by_contents(contents, suffix);
   const StepName step{window.target, window.index};
-  return RunFolder(store, step.run)
-      .put_leaving(layout::step_file(step.run, step.step, name), contents, window.leaves_free)
-      .and_then([&] { return tidy_if_published(store, step); })
+  const auto put = [&] {
+    return RunFolder(store, step.run)
+        .put_leaving(layout::step_file(step.run, step.step, name), contents, window.leaves_free);
+  };
+  Result<> written = put();
+  if (!written && written.error().code == Code::kNoSpace && drop_unowed_ballast(store) == true)
+    written = put();
+  return written.and_then([&] { return tidy_if_published(store, step); })
       .and_then([&](bool published) { return published ? Result<>() : tidy_if_deleted(store, step); })
       .map([&] { return name; });
 }

@@ -18,12 +18,16 @@ constexpr size_t kMostWindowsOfAnOwner = 4;
 constexpr int kMostProblems = 3;  // One helper's store may be at fault.
 constexpr int kMostSilences = 20;
 
+// One helper's mount may hang, so the first is soon given up. If the store is slow for all, each gets longer.
+Duration longest_call_after(uint32_t tries) { return kPatience * (1 << std::min(tries, 8U)); }
+
 }  // namespace
 
 struct Visitor::Spread {
   Result<WindowResult> total;
   uint64_t next_helper = 0;
   std::string owner;
+  uint32_t silences = 0;
   std::set<Address>
       shunned;  // They have failed a share, or been silent. Those that fail at once are always free.
 
@@ -54,7 +58,7 @@ Task<> Visitor::visit(VisitRun request, Caller caller) {
   if (node_.draining() || (earlier != visiting_.end() && earlier->second->hangs()))
     co_return caller.refuse({Code::kUnavailable, "another helper must do it"});
   if (earlier != visiting_.end()) co_return caller.reply(VisitReport{.has_moved = true});
-  Job job(node_, caller);
+  Job job(node_, caller, Lane::kUpkeep, longest_call_after(request.earlier_tries));
   visiting_[request.note] = &job;
   const Instant began = node_.loop.now();
   const auto visit = std::make_shared<Visit>(job.store(), request.note, request.run);
@@ -118,6 +122,7 @@ Task<> Visitor::place(ComputeShare request, Spread& spread) {
   int silences = 0;
   for (Duration pause = kFirstPause; spread.total; pause = std::min(2 * pause, kLongestPause)) {
     const Address helper = spread.choose_helper(node_);
+    request.earlier_tries = spread.silences;
     node_.ask(helper, request, kPatience, answers);
     Answer<ComputeShare::Reply> answer = co_await answers;
     Result<ComputeShare::Reply>& reply = answer.result;
@@ -125,6 +130,7 @@ Task<> Visitor::place(ComputeShare request, Spread& spread) {
     if (!spread.total) break;
     if (reply && reply->result) co_return merge_into(*spread.total, std::move(*reply->result));
     if (!reply || !reply->problem.empty()) spread.shunned.insert(helper);
+    if (!reply) ++spread.silences;
     if (!reply && ++silences == kMostSilences) spread.total = fail(reply.error());
     if (reply && !reply->problem.empty() && ++problems == kMostProblems)
       spread.total = fail(Code::kUnavailable, "{}", reply->problem);
@@ -133,7 +139,7 @@ Task<> Visitor::place(ComputeShare request, Spread& spread) {
 }
 
 Task<> Visitor::compute(ComputeShare request, Caller caller) {
-  Job job(node_, caller);
+  Job job(node_, caller, Lane::kUpkeep, longest_call_after(request.earlier_tries));
   const auto place = shares_.insert(shares_.end(), request.owner);
   const Instant deadline = node_.loop.now() + kLongestQueueing;
   while (place != shares_.begin() && node_.loop.now() < deadline) co_await share_ended_.until(deadline);
