@@ -24,8 +24,9 @@ module tidepool_blocks
     integer(c_intptr_t) :: span
   end type
 
-  character(*), parameter :: misplaced = " is a pointer to a component, as after p => cells%x, or is transpose(cells%x), "// &
-    "and gfortran does not pass those rightly. Pass cells%x itself, (p) in brackets, or 1*transpose(cells%x)"
+  character(*), parameter :: misplaced = " is a pointer to a component, as after p => cells%x, or is transpose(cells%x) "// &
+    "or a matrix's %re or %im, and gfortran does not pass those rightly. Pass cells%x itself, (p) in brackets, "// &
+    "1*transpose(cells%x), real(z) or aimag(z)"
   character(*), parameter :: no_list = " must be an array of one dimension"
 
   ! Copies the numbers of an array of one dimension. `problem` is empty, or follows the argument's name in a message.
@@ -78,13 +79,14 @@ contains
     points_to_component = head%span > cell_bytes
   end function
 
-  ! For state%psi%re, gfortran 12 passes the complex array itself. It cannot compile the same with %im.
+  ! For state%psi%re, gfortran 12 passes the complex array itself. It cannot compile the same with %im, except
+  ! within transpose(), so an array of two dimensions could be either part.
   subroutine mend_real_part(head, found)
     type(descriptor_head), intent(in) :: head
     type(located), intent(inout) :: found
     integer, parameter :: complex_type = 4
     integer(c_intptr_t) :: addresses(0:found%rank)
-    if (head%type_code /= complex_type .or. head%span /= head%element_bytes) return
+    if (head%type_code /= complex_type .or. head%span /= head%element_bytes .or. found%rank == 2) return
     if (index(compiler_version(), "GCC version 12.") /= 1) return
     addresses = transfer(found%places(:found%rank), addresses)
     found%places(:found%rank) = transfer(addresses + (addresses - addresses(0)), found%places)

@@ -4,7 +4,7 @@
 
 **Cause.** gfortran 12 passes the descriptor of the whole complex array, or of the whole cells.
 
-**Fix.** The first is taken, under gfortran 12 only, which cannot compile the same with `%im`. The second has no fix: `transpose(cells%y)` comes with the address of the cell and not of `y`, so it cannot be told from `transpose(cells%x)`. The refusal names it.
+**Fix.** The first is taken, under gfortran 12 only, which cannot compile the same with `%im`. [With two dimensions](fortran-took-imaginary-parts-for-real.md) it can, so those are refused. The second has no fix: `transpose(cells%y)` comes with the address of the cell and not of `y`, so it cannot be told from `transpose(cells%x)`. The refusal names it.
 
 **Test.** `test_fortran_puts_the_real_part_of_a_component`. `test_fortran_puts_a_transposed_component` is expected to fail.
 

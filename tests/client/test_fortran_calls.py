@@ -95,20 +95,29 @@ call submit_or_print(step%put(tidepool_field("u", [3]), [1], state%psi%re))""")
     assert published(simulation.pool, simulation.name, 0)["u"][...].tolist() == [1, 2, 3]
 
 
+@pytest.mark.parametrize("form", ["transpose(z%im)", "transpose(transpose(z%im))"])
+def test_imaginary_parts_are_never_taken_for_the_real_ones(simulation, output_of, form):
+    refusal = output_of(f"""
+complex(8) :: z(2, 2) = (1, 5)
+call begin_step()
+call submit_or_print(step%put(tidepool_field("u", [2, 2]), [1, 1], {form}))""")
+    assert "aimag(z)" in refusal or (published(simulation.pool, simulation.name, 0)["u"][...] == 5).all()
+
+
 def test_so_may_its_steps_and_strides_be_and_its_values_a_real_part(simulation, output_of):
-    simulation.write([0, 1, 2], lambda step: step.put("u", np.arange(5.0) + 10 * step.number))
+    simulation.write([0, 1, 2], lambda step: step.put("u", np.arange(5.0)[None] + 10 * step.number))
     values = output_of("""
 type axis; integer(8) :: other = 1, step; integer :: halo = 1, stride = 3; end type
-type wave; complex(8), allocatable :: psi(:, :); end type
+type wave; complex(8), allocatable :: psi(:, :, :); end type
 type(axis) :: axes(2)
 type(wave) :: state
 type(tidepool_store) :: store
 type(tidepool_results_run) :: run
 axes%step = [0, 2]
-allocate (state%psi(2, 2), source=(7d0, 7d0))
+allocate (state%psi(2, 1, 2), source=(7d0, 7d0))
 call check(store%open(folder))
 call check(store%run(run, name))
-call check(run%series("u", axes%step, state%psi%re, [2_8], axes(2:)%stride))
+call check(run%series("u", axes%step, state%psi%re, [2_8, 1_8], axes(1:)%stride))
 print *, real(state%psi), aimag(state%psi)""")
     assert list(map(float, values.split())) == [1, 4, 21, 24, 7, 7, 7, 7]
 

@@ -1,0 +1,11 @@
+# Fortran published the real parts for `transpose(z%im)`
+
+**Found by** the tester of readers and exports. [An earlier fix](fortran-refuses-parts-of-components.md) caused it: release 0.3.0 refused the call.
+
+**Cause.** gfortran 12 passes the whole complex array for `state%z%re`, and the fix took every such argument for the real part, since `%im` crashes the compiler. Within `transpose` it does not.
+
+**Fix.** Such an argument with two dimensions is refused again. Its strides cannot tell which part is meant, since two transposes give those of the array itself.
+
+**Cost.** `state%z%re` of a matrix must be written `real(state%z)`. The test that read a series into one now has three dimensions.
+
+**Test.** `test_imaginary_parts_are_never_taken_for_the_real_ones`.
