@@ -206,3 +206,43 @@ for reader in OpenDataFile({str(exported(simulation))!r}), TidepoolReader(
         FileName=STORE, Simulation={simulation.name!r}):
     np.testing.assert_equal(arrays_in(shown(reader, 0).GetPointData())["z"], [[1, 0], [np.nan] * 2, [0, 4]])
 """)
+
+
+@pytest.mark.parametrize("kind, suffix", [
+    ("image", ".pvd"), ("stretched", ".pvd"), ("levels", ".pvd"), ("levels", ".vthb.series")])
+def test_a_step_without_a_grid_s_fields_shows_no_other_step_s(simulation, pvpython, kind, suffix):
+    def fill(step):
+        step.put("energy", 1.0)
+        values = np.full((4, 4, 4), float(step.number))
+        if kind == "stretched" and step.number == 0:
+            step.put("x", np.array([0.0, 1, 3, 9]), static=True)
+        if step.number in (1, 4):
+            step.put("u", values, axes=("z", "y", "x"))
+            if kind == "levels":
+                put_levels(step, None, values)
+
+    simulation.write(range(6), fill)
+    arrays = "GetDataSet(0, 0).GetCellData()" if kind == "levels" else "GetPointData()"
+    assert not pvpython(f"""
+series = OpenDataFile({str(exported(simulation).with_suffix(suffix))!r})
+for time in 0, 1, 2, 3, 4, 5, 1:
+    grid = shown(series, time)
+    if time in (1, 4):
+        assert set(arrays_in(grid.{arrays})["u"]) == {{time}}
+    else:
+        assert grid.GetNumberOfPoints() == 0""")
+
+
+def test_a_finer_level_has_the_directions_of_the_coarsest(simulation, pvpython):
+    def fill(step):
+        step.put("u", np.zeros((4, 6)), axes=("x", "y"))
+        step.put("u", np.arange(8.0).reshape(2, 4), (0, 8), (8, 12), level=1)
+
+    simulation.write([0], fill)
+    assert not pvpython(f"""
+series = OpenDataFile({str(exported(simulation).with_suffix(".vthb.series"))!r})
+series.DefaultNumberOfLevels = 2
+for reader in series, TidepoolReader(FileName=STORE, Simulation={simulation.name!r}):
+    patch = shown(reader, 0).GetDataSet(1, 0)
+    assert patch.GetBounds()[:4] == (-0.5, 0.5, 3.5, 5.5)
+    assert list(arrays_in(patch.GetCellData())["u"]) == [0, 4, 1, 5, 2, 6, 3, 7]""")

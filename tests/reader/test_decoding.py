@@ -71,6 +71,8 @@ def test_durations_and_what_names_no_date_stay_numbers(write, tmp_path):
 
 def test_dates_are_known_in_every_usual_spelling(write, tmp_path):
     dates = {"seconds since 1970-01-01T00:00:00+00:00": "1970-01-01T00:00:01",
+             "seconds since 2010-01-01 00:00:00 0:00": "2010-01-01T00:00:01",
+             "hours since 2010-01-01 12:00 5:30": "2010-01-01T07:30",
              "hours since 1900-01-01 00:00:0.0": "1900-01-01T01",
              "seconds since 1992-10-8 15:15:42.5 -6:00": "1992-10-08T21:15:43.5",
              "s since 2000-01-01": "2000-01-01T00:00:01", "Days since 2000-1-1 6:0 UTC": "2000-01-02T06",

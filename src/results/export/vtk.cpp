@@ -170,8 +170,8 @@ Result<> find_nesting(const Dataset& dataset, std::vector<Series>& all) {
       dataset, [](size_t /*done*/, size_t /*total*/) {}, look);
 }
 
-const char* suffix_of(VtkForm form, std::span<const VtkArray> fields) {
-  return form == VtkForm::kImage ? vtk_suffix(fields[0].field()) : form == VtkForm::kLevels ? "vthb" : "vtp";
+const char* suffix_of(VtkForm form, const FieldSpec& field) {
+  return form == VtkForm::kImage ? vtk_suffix(field) : form == VtkForm::kLevels ? "vthb" : "vtp";
 }
 
 Result<> write_grids(const Dataset& dataset, size_t position, const Step& plain, const fs::path& folder,
@@ -184,15 +184,18 @@ Result<> write_grids(const Dataset& dataset, size_t position, const Step& plain,
     Series& series = all[grid];
     const Result<std::vector<VtkArray>> due = arrays_in(*step, position, series);
     if (!due) return fail(due.error());
-    // A table that is left out has no rows. With no file for the step, ParaView would show another's.
+    // Even if nothing is due, since with no file for the step ParaView would show another's.
     const bool is_cloud = series.form == VtkForm::kPoints || series.form == VtkForm::kNotes;
-    if (due->empty() && !is_cloud) continue;
+    const FieldSpec field = is_cloud       ? FieldSpec()
+                            : due->empty() ? series.variables[0]->field
+                                           : (*due)[0].field();
     series.images[position] =
-        fmt::format("grid-{}/step_{:06}.{}", grid, step->number(), suffix_of(series.form, *due));
+        fmt::format("grid-{}/step_{:06}.{}", grid, step->number(), suffix_of(series.form, field));
     const fs::path file = folder / series.images[position];
     const Result<> done = notes_on(*step, *values, *due).and_then([&](const Attributes& notes) {
       if (is_cloud) return write_vtk_points(file, *step, *due, notes);
-      if (series.form == VtkForm::kImage) return write_vtk_image(file, *step, *due, notes);
+      if (series.form == VtkForm::kImage)
+        return due->empty() ? write_empty_vtk_image(file, field) : write_vtk_image(file, *step, *due, notes);
       return coarsest_grid(dataset, position, *step, series).and_then([&](const FieldSpec& coarsest) {
         return write_vtk_levels(file, *step, *due, notes, {coarsest, series.nests});
       });

@@ -12,6 +12,9 @@ const char* vtk_suffix(const FieldSpec& field);
 Result<> write_vtk_image(const std::filesystem::path& path, const Step& step,
                          std::span<const VtkArray> fields, const Attributes& notes);
 
+// Of the field's kind, but with no points.
+Result<> write_empty_vtk_image(const std::filesystem::path& path, const FieldSpec& field);
+
 // What `of_axis` gives for the grid's x, y and z.
 template <class Axes, class OfAxis>
 std::string xyz(const Axes& grid, OfAxis of_axis) {

@@ -120,6 +120,8 @@ Result<Levels> levels_of(const Step& step, std::span<const VtkArray> arrays, con
       by_number[step.outline().entry(result->field).level].push_back(std::move(field));
     }
   }
+  // ParaView crashes on an AMR dataset with no level, so this is the coarsest with no box.
+  if (by_number.empty()) return Levels{{{}}, {PlacedLevel(coarsest, {})}};
   Levels levels;
   for (auto& [number, fields] : by_number) {
     const FieldSpec level = placed_over(coarsest, step.spec(*fields[0].result));

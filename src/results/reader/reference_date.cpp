@@ -46,7 +46,7 @@ std::string calendar_named(std::string name) {
 std::optional<ReferenceDate> parse_reference_date(const std::string& text, const std::string& calendar) {
   static const std::regex full(R"((-?\d{1,7})[-/](\d\d?)[-/](\d\d?))"
                                R"((?:(?: +|T)([01]?\d|2[0-3])(?::([0-5]?\d)(?::([0-5]?\d)(\.\d*)?)?)?)?)"
-                               R"( *(?:Z|UTC|GMT|([+-])([01]?\d)(?::?([0-5]\d))?)?)");
+                               R"( *(?:Z|UTC|GMT|([ +-])([01]?\d)(?::?([0-5]\d))?)?)");
   static const std::regex brief(R"(((?:1[7-9]|2[01])\d\d)(?:-(\d\d?))?)");
   static const std::regex packed(
       R"(((?:1[7-9]|2[01])\d\d)(\d\d)(\d\d)(?:T([01]\d|2[0-3])([0-5]\d)([0-5]\d)Z?)?)");
@@ -54,6 +54,7 @@ std::optional<ReferenceDate> parse_reference_date(const std::string& text, const
   if (!std::regex_match(text, parts, full) && !std::regex_match(text, parts, brief) &&
       !std::regex_match(text, parts, packed))
     return std::nullopt;
+  if (parts[8] == " " && !parts[5].matched) return std::nullopt;  // As likely a time as a zone.
   const auto number = [&](size_t at, int absent = 0) {
     return parts[at].matched ? std::stoi(parts[at]) : absent;
   };

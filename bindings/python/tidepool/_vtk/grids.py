@@ -13,18 +13,18 @@ from .arrays import add_tuples, masked, vtk_array
 Cells = slice | NDArray[Any]
 
 
-def directions_of(field: FieldArray) -> list[int | None]:
-    """The field's axis that lies along each direction, if any."""
+def directions_of(field: FieldArray, names: Sequence[str]) -> list[int | None]:
+    """The field's axis that lies along each direction, if any. `names` ends with those of its grid's axes."""
     grid = list(range(len(field.axes)))[-3:]
-    named = {field.axes[axis][0].lower(): axis for axis in grid}
+    named = {names[axis - len(field.axes)][0].lower(): axis for axis in grid}
     if len(named) == len(grid) and set(named) <= set("xyz"):
         return [named.get(letter) for letter in "xyz"]
     return [grid.pop() if grid else None for _ in "xyz"]
 
 
-def add_values(data: Any, field: FieldArray, cells: Sequence[Cells]) -> None:
+def add_values(data: Any, field: FieldArray, names: Sequence[str], cells: Sequence[Cells]) -> None:
     """Reads these cells. A field of over three axes gives an array for each of its grids."""
-    directions = directions_of(field)
+    directions = directions_of(field, names)
     wanted = {axis: along for axis, along in zip(directions, cells) if axis is not None}
     outer = min(wanted)
     spans = (wanted.get(axis) for axis in range(len(field.axes)))
@@ -72,7 +72,8 @@ class _Axis:
 
 class Grid:
     def __init__(self, field: FieldArray):
-        self._axes = [_Axis() if axis is None else self._axis(field, axis) for axis in directions_of(field)]
+        self._axes = [_Axis() if axis is None else self._axis(field, axis)
+                      for axis in directions_of(field, field.axes)]
         self.is_stretched = any(axis.coordinates is not None for axis in self._axes)
         self.extent = [end for axis in self._axes for end in (0, axis.size - 1)]
         self.origin = [axis.origin for axis in self._axes]
@@ -102,4 +103,5 @@ class Grid:
             output.SetOrigin(self.origin)
             output.SetSpacing(self.spacing)
         for field in fields:
-            add_values(output.GetPointData(), field, [axis.cells(first, last) for axis, first, last in spans])
+            add_values(output.GetPointData(), field, field.axes,
+                       [axis.cells(first, last) for axis, first, last in spans])

@@ -19,13 +19,14 @@ class _Level:
 
     def __init__(self, coarsest: Declared, fields: Sequence[FieldArray]):
         self.fields = fields
+        self._names = coarsest["axes"]
         places = [places_of(field._step.declared(field.name), coarsest) for field in fields]
         grids = {tuple((place.face, place.spacing, place.length) for place in own) for own in places}
         if len(grids) > 1:
             raise ValueError(f"the fields have different grids on level {fields[0].level_number}: "
                              "select only some of them")
         self.places = [Place() if axis is None else places[0][axis - len(fields[0].axes)]
-                       for axis in directions_of(fields[0])]
+                       for axis in directions_of(fields[0], self._names)]
         self._face, self._step, self.shape, _ = np.array(list(map(dataclasses.astuple, self.places))).T
         self.is_used = self.shape > 0
         self.spacing = abs(self._step)
@@ -39,7 +40,7 @@ class _Level:
         """The first field's boxes, and what each further one covers beyond those."""
         boxes: dict[tuple[tuple[int, int], ...], bool] = {}
         for field in self.fields:
-            axes = directions_of(field)
+            axes = directions_of(field, self._names)
             for start, shape in field.boxes():
                 spans = tuple((0, 1) if n is None else (start[n], start[n] + shape[n]) for n in axes)
                 boxes.setdefault(spans, field is self.fields[0] and len(field.axes) <= 3)
@@ -60,7 +61,7 @@ class _Level:
         image.SetDimensions(box[1] - box[0] + self.is_used)
         cells = [rising(start, stop, step < 0) for start, stop, step in zip(*box.tolist(), self._step)]
         for field in self.fields:
-            add_values(image.GetCellData(), field, cells)
+            add_values(image.GetCellData(), field, self._names, cells)
         marks = np.zeros(box[1] - box[0], np.uint8)
         for level in finer:
             marks[covered_cells(box, self.places, level.patches, level.places)] = mark
