@@ -8,5 +8,11 @@
 
 **Tests.** `FolderSync.AFileWhoseSyncFailedIsWrittenAgainBeforeAnyoneVouchesForIt` and `AFolderWhoseSyncFailedIsMadeAnew`.
 
-**Cost.** One more look for each such sync. Another process is not covered between the failure and the note, or if the disk does not even take the note into its cache.
+**The note came too late** for a helper that synced between the failure and the note, or if the disk did not take the note. But a created file has two names until its writer has succeeded or has left the note.
+So a process that has seen two names looks again when it vouches, and writes the file again if it still has them. The test is `FolderSync.SoIsOneWhoseWriterHasYetToNoteTheFailure`.
+
+**What is left.** That gap stays for packs, which are renamed into place, and for any file in a store with no room for a copy of it. Failing there instead would keep `rm` from freeing a store after a helper was killed in a create.
+A lock from the rename to the note would let one paused helper hold up a step.
+
+**Cost.** One more look for each such sync. After a sighting, a listing, and up to 50 ms.
 Removing the manifest instead was rejected, since another helper may have seen it.

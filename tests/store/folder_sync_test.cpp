@@ -80,6 +80,20 @@ TEST_F(FolderSync, AFileWhoseSyncFailedIsWrittenAgainBeforeAnyoneVouchesForIt) {
   EXPECT_THAT(names_in(*other, "m"), testing::ElementsAre("0", "1", "2"));
 }
 
+TEST_F(FolderSync, SoIsOneWhoseWriterHasYetToNoteTheFailure) {
+  for (const std::string key : {"m/1", "m/2"}) {
+    hook = [&, has_failed = false]() mutable {
+      if (std::exchange(has_failed, true)) return true;
+      const ino_t unsynced = inode_of(key);
+      EXPECT_TRUE(key == "m/1" ? other->read_all(key) && other->sync("m") : other->create(key, {}) == false);
+      EXPECT_NE(inode_of(key), unsynced);
+      return false;
+    };
+    EXPECT_FALSE(writer->create(key, text("new")));
+    EXPECT_EQ(text_at(*other, key), "new");
+  }
+}
+
 TEST_F(FolderSync, AFolderWhoseSyncFailedIsMadeAnew) {
   hook = [] { return false; };
   EXPECT_FALSE(writer->put("m/7/pack", {}));

@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
+#include <thread>
+
 #include "common/store/keys.hpp"
 
 namespace tp {
@@ -14,6 +16,7 @@ constexpr size_t kListingBytes = size_t{32} << 10;
 // After a failed sync, a later one may succeed with the failed pages still missing. So this subfolder names
 // the files that must be written again. It need not be durable: it matters only while the cache lasts.
 constexpr const char* kUnsynced = ".unsynced";
+constexpr const char* kTemporary = ".tmp-";
 
 struct NoHardLinks : std::error_category {
   [[nodiscard]] const char* name() const noexcept override { return "link"; }
@@ -21,6 +24,11 @@ struct NoHardLinks : std::error_category {
     return "its file system refuses a hard link, which a folder store needs to create a file exclusively";
   }
 };
+
+bool has_another_name(int folder, const std::string& name) {
+  struct stat status {};
+  return ::fstatat(folder, name.c_str(), &status, 0) == 0 && status.st_nlink > 1;
+}
 
 // True if `name` is now the temporary file.
 SystemResult<bool> link_exclusively(int folder, const std::string& temporary, const std::string& name) {
@@ -31,8 +39,7 @@ SystemResult<bool> link_exclusively(int folder, const std::string& temporary, co
     return tl::unexpected(std::error_code(errno, kNoHardLinks));
   if (errno != EEXIST) return last_error();
   // NFS repeats a request whose reply was lost, so the winner too can get EEXIST.
-  struct stat status {};
-  return ::fstatat(folder, temporary.c_str(), &status, 0) == 0 && status.st_nlink > 1;
+  return has_another_name(folder, temporary);
 }
 
 SystemResult<> check_room(const Descriptor& folder, uint64_t bytes, uint64_t leaves_free) {
@@ -52,9 +59,9 @@ SystemResult<> write_temporary(const Descriptor& folder, const std::string& name
   return write_durably(*file, contents).and_then([&] { return check_room(folder, 0, leaves_free); });
 }
 
-void note_unsynced(int folder, const std::string& name) {
+bool note_unsynced(int folder, const std::string& name) {
   ::mkdirat(folder, kUnsynced, ACCESSPERMS);
-  std::ignore = Descriptor::open(folder, fmt::format("{}/{}", kUnsynced, name), O_WRONLY | O_CREAT);
+  return Descriptor::open(folder, fmt::format("{}/{}", kUnsynced, name), O_WRONLY | O_CREAT).has_value();
 }
 
 SystemResult<> write_again(const Descriptor& folder, const std::string& name) {
@@ -95,6 +102,25 @@ SystemResult<> sync_files(const Descriptor& folder) {
   return {};
 }
 
+SystemResult<> confirm_created_files(const Descriptor& folder) {
+  constexpr std::chrono::milliseconds kMoment(50);  // Most such writers are only in their sync.
+  const auto names = open_folder(folder, "").and_then(read_names);
+  if (!names) return tl::unexpected(names.error());
+  for (const std::string& temporary : *names) {
+    if (!temporary.starts_with(kTemporary) || !has_another_name(folder.number(), temporary)) continue;
+    if (auto synced = sync_folder(folder); !synced) return synced;
+    if (has_another_name(folder.number(), temporary)) std::this_thread::sleep_for(kMoment);
+    const auto file = identity_of(folder, temporary);
+    if (!file || !has_another_name(folder.number(), temporary)) continue;
+    const auto name = std::ranges::find_if(*names, [&](const std::string& other) {
+      return other != temporary && identity_of(folder, other) == file;
+    });
+    const auto written = name == names->end() ? SystemResult<>() : write_again(folder, *name);
+    if (!written && written.error().value() != ENOSPC && written.error().value() != EDQUOT) return written;
+  }
+  return {};
+}
+
 SystemResult<> sync_for_reader(const Descriptor& folder, const std::string& path) {
   const auto synced = open_folder(folder, path).and_then(sync_folder);
   const bool may_not = !synced && (synced.error().value() == EACCES || synced.error().value() == EROFS);
@@ -132,15 +158,18 @@ void widen_mode(const Descriptor& file, mode_t least) {
 SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
                               IfPresent if_present, uint64_t leaves_free, mode_t least_mode) {
   const int at = folder.number();
-  const std::string temporary = ".tmp-" + random_name();
+  const std::string temporary = kTemporary + random_name();
   const auto named = write_temporary(folder, temporary, contents, leaves_free, least_mode).and_then([&] {
     if (if_present == IfPresent::kKeep) return link_exclusively(at, temporary, name);
     return outcome_of(::renameat(at, temporary.c_str(), at, name.c_str())).map([] { return true; });
   });
-  const auto synced =
-      named.and_then([&](bool ours) { return ours ? sync_folder(folder) : sync_files(folder); });
-  if (named.value_or(false) && !synced) note_unsynced(at, name);
-  if (!named || if_present == IfPresent::kKeep) ::unlinkat(at, temporary.c_str(), 0);
+  const auto synced = named.and_then([&](bool ours) {
+    if (ours) return sync_folder(folder);
+    const auto confirmed = has_another_name(at, name) ? confirm_created_files(folder) : SystemResult<>();
+    return confirmed.and_then([&] { return sync_files(folder); });
+  });
+  const bool is_unnoted = named.value_or(false) && !synced && !note_unsynced(at, name);
+  if (!named || (if_present == IfPresent::kKeep && !is_unnoted)) ::unlinkat(at, temporary.c_str(), 0);
   return synced.and_then([&] { return named; });
 }
 

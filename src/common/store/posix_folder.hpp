@@ -24,6 +24,11 @@ SystemResult<> sync_folder(const Descriptor& folder);
 // Makes durable every file that the folder shows, also one whose writer's own sync failed.
 SystemResult<> sync_files(const Descriptor& folder);
 
+// A created file that keeps two names after a sync may have a writer that has yet to note the failure of its
+// own. This writes each such file again, if there is room. It reads the whole folder. Call it before
+// sync_files().
+SystemResult<> confirm_created_files(const Descriptor& folder);
+
 // A created file keeps its temporary name too until its folder is synced. Whoever finds one with two names
 // calls this before showing it to anyone. Succeeds for one who may not sync the folder.
 SystemResult<> sync_for_reader(const Descriptor& folder, const std::string& path);

@@ -41,11 +41,10 @@ bool has_two_names(const Descriptor& file) {
   return ::fstat(file.number(), &status) == 0 && !S_ISDIR(status.st_mode) && status.st_nlink > 1;
 }
 
-SystemResult<std::vector<StoreEntry>> read_entries(const Descriptor& folder) {
+SystemResult<std::vector<StoreEntry>> read_entries(const Descriptor& folder, bool& may_be_unsynced) {
   auto names = read_names(folder);
   if (!names) return tl::unexpected(names.error());
   std::vector<StoreEntry> entries;
-  bool may_be_unsynced = false;
   for (std::string& name : *names) {
     if (name == kStoreMarker) continue;
     struct stat status {};
@@ -77,6 +76,33 @@ Result<T> empty_if_absent(Result<T> result) {
   return result || result.error().code != Code::kNotFound ? std::move(result) : Result<T>();
 }
 
+// The folders in which this process has seen a file with two names, and has yet to make sure of it.
+class Sightings {
+ public:
+  void add(const std::string& folder) {
+    constexpr size_t kMostFolders = 4096;  // A backup by hard links gives every file two names.
+    const std::lock_guard lock(mutex_);
+    if (latest_.size() == kMostFolders) latest_.clear();
+    latest_[folder] = ++count_;
+  }
+
+  SystemResult<> confirm(const std::string& folder, const Descriptor& opened) {
+    std::unique_lock lock(mutex_);
+    if (!latest_.contains(folder)) return {};
+    const uint64_t seen = count_;
+    lock.unlock();
+    return confirm_created_files(opened).map([&] {
+      lock.lock();
+      if (latest_[folder] <= seen) latest_.erase(folder);
+    });
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, uint64_t> latest_;
+  uint64_t count_ = 0;
+};
+
 class PosixStore final : public Store {
  public:
   PosixStore(fs::path root, StoreAge age) : root_(std::move(root), age) {}
@@ -101,7 +127,9 @@ class PosixStore final : public Store {
       const auto file = afresh(
           root, key, [](const Place& at) { return Descriptor::open(at.base->number(), at.path, O_RDONLY); });
       return file.and_then([&](const Descriptor& opened) {
-        const auto synced = has_two_names(opened) ? sync_for_reader(root, folder_of(key)) : SystemResult<>();
+        const bool may_be_unsynced = has_two_names(opened);
+        if (may_be_unsynced) note_sighting(folder_of(key));
+        const auto synced = may_be_unsynced ? sync_for_reader(root, folder_of(key)) : SystemResult<>();
         return synced.and_then([&] { return read_range(opened, offset, size); });
       });
     });
@@ -110,7 +138,12 @@ class PosixStore final : public Store {
   Result<std::vector<StoreEntry>> list(const std::string& folder) override {
     if (auto valid = check_folder(folder); !valid) return fail(valid.error());
     const auto read_folder = [&](const Descriptor& root) {
-      return find_folder(root, folder).and_then(read_entries);
+      bool may_be_unsynced = false;
+      auto entries = find_folder(root, folder).and_then([&](const Descriptor& opened) {
+        return read_entries(opened, may_be_unsynced);
+      });
+      if (may_be_unsynced) note_sighting(folder);
+      return entries;
     };
     return empty_if_absent(in_root<std::vector<StoreEntry>>("list", folder, read_folder));
   }
@@ -131,7 +164,9 @@ class PosixStore final : public Store {
     if (auto valid = check_folder(folder); !valid) return valid;
     return empty_if_absent(in_root<void>("sync", folder, [&](const Descriptor& root) {
       return find_folder(root, folder).and_then([&](const Descriptor&) {
-        return in_durable_folder(root, folder, sync_files);
+        return in_durable_folder(root, folder, [&](const Descriptor& opened) {
+          return sightings_.confirm(folder, opened).and_then([&] { return sync_files(opened); });
+        });
       });
     }));
   }
@@ -139,6 +174,11 @@ class PosixStore final : public Store {
   Result<StoreRoot*> root() override { return &root_; }
 
  private:
+  // A reader vouches for nothing, and may fork.
+  void note_sighting(const std::string& folder) {
+    if (!root_.is_a_readers()) sightings_.add(folder);
+  }
+
   [[nodiscard]] std::string path_of(const std::string& key) const { return root_.path() / key; }
 
   [[nodiscard]] tl::unexpected<Error> failure(std::string_view action, const std::string& key,
@@ -208,6 +248,7 @@ class PosixStore final : public Store {
 
   StoreRoot root_;
   DurableFolders folders_;
+  Sightings sightings_;
 };
 
 }  // namespace
