@@ -123,6 +123,11 @@ TEST_F(Results, ANewRunIsTheNewestWhicheverFoldersCameAndWent) {
   declare(0);
 }
 
+TEST_F(Results, ANewRunComesAfterOneWhoseDeclarationReadsDamaged) {
+  must(store_.put(layout::declaration(jet_.id), text("damaged")));
+  EXPECT_GT(must(next_sequence(store_, {jet_.id.name, "next"})), 0);
+}
+
 TEST_F(Results, TellsPublishedDeletedAbsentAndMisplacedApart) {
   for (const StepIndex step : {0, 2})
     must(store_.put(layout::manifest(jet_.id, step), {encode_manifest(sample_manifest())}));

@@ -49,17 +49,22 @@ Result<uint64_t> next_sequence(Store& store, const RunId& run, std::span<const S
     }
   }
   size_t reads = 0;
+  uint64_t unreadable = 0;
   std::mutex mutex;
   const Result<> read = store.overlap(unknown.size(), [&](size_t index) -> Result<> {
-    const Result<RunInfo> info = read_run_info(store, {run.name, unknown[index].second});
-    if (!info) return is_damage(info.error()) ? Result<>() : fail(info.error());
+    const RunId other{run.name, unknown[index].second};
+    Result<RunInfo> info = read_run_info(store, other);
+    if (!info && info.error().code == Code::kCorrupt) info = read_run_info(store, other);
     const std::lock_guard lock(mutex);
+    if (!info && info.error().code == Code::kCorrupt) ++unreadable;
+    if (!info) return is_damage(info.error()) ? Result<>() : fail(info.error());
     order.next = std::max(order.next, info->sequence + 1);
     order.runs.insert(unknown[index].first);
     ++reads;
     return {};
   });
   if (!read) return fail(read.error());
+  order.next += unreadable;  // They may be the newest, and be mended.
   const bool reuses_name = known.runs.contains(checksum(bytes_of(layout::escape(run.run))));
   if (reads < kReadsWorthSparing && !reuses_name) return order.next;
   return store.put(key, {wrap(FileKind::kRunOrder, order)}).map([&] { return order.next; });
