@@ -8,4 +8,5 @@
 
 **Test.** `test_a_repeat_with_more_folders_leaves_one_ledger` in `tests/cli/test_migration_faults.py`.
 
-**What is left.** A folder that the interrupted attempt had, and the repeat lacks, keeps its copy. That has another id than the link, so it should now [count as abandoned](abandoned-epoch-ended-a-restored-run.md). This follows from the code, and has not been run.
+**A folder that the repeat lacks** keeps its copy. That has another id than the link, so it [counts as abandoned](abandoned-epoch-ended-a-restored-run.md). An epoch numbered 1 would not, so a migration's is at least 2.
+The test is `test_a_repeat_without_some_folders_leaves_one_ledger`.

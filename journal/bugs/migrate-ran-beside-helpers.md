@@ -10,4 +10,5 @@
 
 **Cost.** Just after a kill, or a start of etcd, it waits some seconds for the leases to end.
 
-**What is left.** A helper that is paused, cut off from etcd or on another etcd holds no lease there. And nothing keeps the earlier release from starting again in the original folders after their copies were migrated. Blocks that it then saves are lost in the same way. This follows from the code, and has not been run.
+**The earlier release can still go on,** if it was paused, has another etcd, or is started again in the original folders. That leaves a trace: a later snapshot of its own if it was stopped, or votes that the migration lacks if it was killed.
+With either, helpers and `migrate` refuse the run, and name the link to delete. Nothing is dropped meanwhile. The test is `test_what_an_earlier_release_parks_after_a_migration_of_copies_is_kept`.

@@ -8,4 +8,8 @@
 
 **Test.** `test_another_pools_file_is_refused` in `tests/cli/test_killed_release.py`.
 
-**Cost.** With an empty etcd and every run archived, a run must be put back first. The test of that case now expects the refusal, and expects success with etcd kept. Runs of those releases have no random uid, so a namesake of that age in the store of another pool may count as a tie.
+**Cost.** With an empty etcd and every run archived, a run must be put back first. The test of that case now expects the refusal, and expects success with etcd kept.
+
+**A namesake counted as a tie,** since runs of those releases have no random uid. It no longer does if it has published fewer steps than the copies say, or is at rest without their blocks.
+Two pools that were both killed, with empty etcds and runs that agree so far, can have identical stores, so no rule tells them apart. The old votes are therefore moved to `earlier-votes/`, and the mistake can be undone.
+The tests are `test_a_namesake_at_rest_does_not_make_a_store_the_folders_own` and `test_a_migration_to_the_wrong_store_can_be_undone`.

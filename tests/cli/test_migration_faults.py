@@ -6,10 +6,12 @@ import shutil
 
 import pytest
 
+import tidepool
 from cli import test_killed_release
 from cli.test_killed_release import (NEW, OLD, as_if_moved, assert_is_whole, files_of, migrate, refusal,
-                                     start_as_seeds, unpacked, upgrade)
+                                     send_other_values, start_as_seeds, unpacked, upgrade)
 from support.build import TIDEPOOL, run_program
+from support.small_run import open_run
 
 killed, resumed = test_killed_release.killed, test_killed_release.resumed
 
@@ -69,3 +71,49 @@ def test_a_repeat_with_more_folders_leaves_one_ledger(resumed, tmp_path):
     assert {file.parts[-3] for file in resumed.dir.glob("*/votes/*") if b"jet" in file.read_bytes()} == {*NEW}
     resumed.start(*OLD, *NEW)
     assert_is_whole(resumed)
+
+
+def test_a_repeat_without_some_folders_leaves_one_ledger(resumed, tmp_path):
+    as_if_moved(resumed)
+    store = shutil.copytree(resumed.store, tmp_path / "store")
+    migrate(resumed, *OLD)
+    shutil.rmtree(resumed.store)  # As if it had been killed once it had written the journals.
+    store.rename(resumed.store)
+    migrate(resumed, *NEW)
+    resumed.start(*OLD)
+    run = open_run(resumed.file, run="r")
+    assert [send_other_values(run) for _ in range(3)] == [tidepool.Outcome.BUSY] * 3
+    resumed.start(*NEW)
+    assert_is_whole(resumed)
+
+
+@pytest.mark.parametrize("release", ["e6803db", "cbc8131"])
+def test_a_namesake_at_rest_does_not_make_a_store_the_folders_own(tmp_path, release):
+    (tmp_path / "other").mkdir()
+    with (unpacked(tmp_path, "complete", "cbc8131") as cluster,
+          unpacked(tmp_path / "other", "stopped", release) as other):
+        assert "their own pool's file" in other.refusal("migrate", *(cluster.dir / name for name in OLD))
+
+
+def test_a_migration_to_the_wrong_store_can_be_undone(killed, tmp_path):
+    (tmp_path / "other").mkdir()
+    with unpacked(tmp_path / "other", "killed", "e6803db") as other:
+        other.run("migrate", *(killed.dir / name for name in OLD))
+    for name in OLD:
+        shutil.rmtree(killed.dir / name / "votes")
+        (killed.dir / name / "earlier-votes").rename(killed.dir / name / "votes")
+    upgrade(killed, *OLD)
+    assert_is_whole(killed)
+
+
+def test_what_an_earlier_release_parks_after_a_migration_of_copies_is_kept(tmp_path):
+    (tmp_path / "later").mkdir()
+    with (unpacked(tmp_path, "killed", "cbc8131") as rehearsal,
+          unpacked(tmp_path / "later", "stopped", "cbc8131") as cluster):
+        migrate(rehearsal, *OLD)
+        shutil.copytree(rehearsal.store / "jet/r/epochs", cluster.store / "jet/r/epochs")
+        cluster.start(*OLD)
+        with pytest.raises(tidepool.Conflict, match="an earlier release has gone on") as refused:
+            open_run(cluster.file, run="r")
+        (cluster.store / re.search(r"delete (\S+) in the store", str(refused.value))[1]).unlink()
+        assert_is_whole(cluster)

@@ -113,5 +113,11 @@ TEST_F(Weighing, OneCopyOfThreeIsTooFew) {
   EXPECT_TRUE(finding().lacks_copies);
 }
 
+TEST_F(Weighing, TheStoreNamesTheMembersThatAnUncountedLedgerWentTo) {
+  hold("abc", {ConfigId{1}}, false, {{0, 7}});
+  traces_.store.successors[ConfigId{1}] = {ConfigId{2}, 2, {{"d"}, {"e"}, {"f"}}};
+  EXPECT_THAT(finding().members, ElementsAre("d", "e", "f"));
+}
+
 }  // namespace
 }  // namespace tp::migrate

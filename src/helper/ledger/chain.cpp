@@ -66,6 +66,13 @@ Result<Epoch> first_epoch(Store& store, const RunId& run, bool is_closed) {
               to_string(run));
 }
 
+// No helper was running when it was made.
+bool is_from_migration(const Epoch& link) {
+  return link.number > 0 && link.opened == link.number &&
+         std::ranges::all_of(link.members,
+                             [](const Identity& one) { return one.incarnation == Incarnation{}; });
+}
+
 Result<Epoch> head_in_folder(RunFolder& store, const RunId& run) {
   const Result<std::vector<StoreEntry>> entries = store.list(layout::run_folder(run));
   if (!entries) return fail(entries.error());
@@ -81,6 +88,16 @@ Result<Epoch> head_in_folder(RunFolder& store, const RunId& run) {
         "{} was renamed or copied while it was open, so it can only be read. To go on with it or close "
         "it, give its folder the former name",
         to_string(run));
+  }
+  if (head && is_from_migration(*head)) {
+    const Result<uint64_t> last = newest_generation(store, run);
+    const Result<LedgerSnapshot> newer = last.and_then([&](uint64_t number) {
+      return number > head->snapshot
+                 ? read_file<LedgerSnapshot>(store, layout::ledger(run, number), FileKind::kLedgerSnapshot)
+                 : LedgerSnapshot{.pool = later_release()};
+    });
+    if (!newer && !is_damage(newer.error())) return fail(newer.error());
+    if (newer && newer->pool.id != later_release().id) return fail(outdated_migration_error(run, *head));
   }
   if (!head || head->number > 0) return head;
   const bool is_closed = has(layout::closed(run));
@@ -291,6 +308,14 @@ Error earlier_copy_error(const RunId& run) {
       fmt::format("{} is an earlier copy of a run that has gone on under that name. Give its folder another "
                   "name. Or wait until that run has left the pool, and delete {} in the store",
                   to_string(run), aside(run, layout::home_folder(run)))};
+}
+
+Error outdated_migration_error(const RunId& run, const Epoch& link) {
+  return {Code::kConflict,
+          fmt::format(
+              "an earlier release has gone on with {} since it was migrated. Stop the pool, delete {} in the "
+              "store, and run `tidepool migrate` on the folders that the release used last",
+              to_string(run), layout::epoch(run, link.number))};
 }
 
 Result<> check_pool(const RunId& run, const Epoch& head, const PoolName& pool) {

@@ -33,6 +33,9 @@ Result<Lineage> lineage_of(Store& store, const RunId& run, const Epoch& epoch);
 // The highest link in that folder.
 Result<Epoch> read_head(Store& store, const RunId& run);
 
+// `link` was written by `migrate`, and an earlier release has since gone on with the run.
+Error outdated_migration_error(const RunId& run, const Epoch& link);
+
 // kConflict if `head` has members in a pool of another name.
 Result<> check_pool(const RunId& run, const Epoch& head, const PoolName& pool);
 // The run as the store has it. kNotFound if it was never declared, and kConflict if another pool has it.

@@ -56,7 +56,7 @@ Result<HelperId> settle_id(const fs::path& folder, const HelperId& wanted, const
 
 // A helper that has drained needs none of its votes.
 Result<> check_migrated(const fs::path& folder, bool has_drained) {
-  if (has_drained) return remove_old_votes(folder);
+  if (has_drained) return retire_old_votes(folder);
   return has_old_votes(folder).and_then([&](bool is_old) -> Result<> {
     if (!is_old) return {};
     return fail(Code::kConflict,

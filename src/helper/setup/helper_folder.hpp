@@ -6,6 +6,7 @@
 //   phase               "PID PHASE", for whoever manages the process. Touched as a drain gets on
 //   failures            the last FailureSetting that the helper has heard of, if not the default
 //   records/, votes/    the journals
+//   earlier-votes/      what `migrate` has taken out of votes/
 #pragma once
 
 #include <sys/types.h>

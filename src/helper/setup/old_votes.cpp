@@ -1,5 +1,8 @@
 #include "helper/setup/old_votes.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "common/format/envelope.hpp"
@@ -35,14 +38,30 @@ Result<bool> has_old_votes(const fs::path& folder) {
   return find_old_segments(folder).map([](const OldSegments& found) { return !found.entries.empty(); });
 }
 
-// The removal need not be durable: a segment that comes back only asks for the migration to be repeated.
-Result<> remove_old_votes(const fs::path& folder) {
-  return find_old_segments(folder).map([](const OldSegments& found) {
-    std::optional<disk::Salt> last;
-    for (const disk::Place& place : found.entries) {
-      if (std::exchange(last, place.segment) != place.segment) found.folder->remove(place.segment);
-    }
-  });
+// The move need not be durable: a segment that comes back only asks for the migration to be repeated.
+Result<> retire_old_votes(const fs::path& folder) {
+  const Result<OldSegments> found = find_old_segments(folder);
+  if (!found) return fail(found.error());
+  const std::optional<disk::SegmentFolder>& opened = found->folder;
+  if (!opened) return {};
+  const disk::SegmentFolder& votes = *opened;
+  const fs::path kept = folder / "earlier-votes";
+  std::optional<disk::Salt> last;
+  for (const disk::Place& place : found->entries) {
+    if (std::exchange(last, place.segment) == place.segment) continue;
+    ::mkdir(kept.c_str(), S_IRWXU);
+    const std::string name = disk::segment_name(place.segment);
+    // Root may do this in another's folder.
+    const auto moved = Descriptor::open(AT_FDCWD, kept, O_RDONLY | O_DIRECTORY | O_NOFOLLOW)
+                           .and_then([&](const Descriptor& to) {
+                             return outcome_of(::renameat(votes.descriptor().number(), name.c_str(),
+                                                          to.number(), name.c_str()));
+                           });
+    if (!moved && moved.error() != std::errc::cross_device_link)
+      return votes.failure("move", place.segment, moved.error());
+    if (!moved) votes.remove(place.segment);
+  }
+  return {};
 }
 
 }  // namespace tp

@@ -19,6 +19,8 @@ struct OldSegments {
 
 Result<OldSegments> find_old_segments(const std::filesystem::path& helper);
 Result<bool> has_old_votes(const std::filesystem::path& folder);
-Result<> remove_old_votes(const std::filesystem::path& folder);
+// Moves those segments to `earlier-votes/`, since nothing may prove that they were migrated to the right
+// store.
+Result<> retire_old_votes(const std::filesystem::path& folder);
 
 }  // namespace tp

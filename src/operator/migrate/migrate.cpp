@@ -30,7 +30,8 @@ std::vector<Identity> choose_heirs(const Request& request, const OldEtcd& etcd, 
 Epoch first_epoch_of(const Request& request, const OldEtcd& etcd, const RunPlan& plan) {
   if (plan.linked) return *plan.linked;
   const Finding& finding = plan.finding;
-  const uint64_t number = finding.generation + 1;
+  // As a resumption, so that the store must show it before a copy counts. An attempt may leave one behind.
+  const uint64_t number = std::max<uint64_t>(finding.generation, 1) + 1;
   Epoch epoch{.number = number,
               .snapshot = number,
               .follows = finding.generation,
@@ -44,7 +45,7 @@ Epoch first_epoch_of(const Request& request, const OldEtcd& etcd, const RunPlan&
     epoch.kind = plan.is_closing ? EpochKind::kClosing : EpochKind::kOpen;
     epoch.snapshot = finding.snapshot;
   }
-  epoch.id = id_of_first(plan.run, epoch, finding.ledger);
+  epoch.opened_id = epoch.id = id_of_first(plan.run, epoch, finding.ledger);
   return epoch;
 }
 
@@ -178,7 +179,7 @@ Result<std::vector<std::string>> migrate(const Request& request) {
     if (plan.finding.kind == Finding::Kind::kLive) lines.push_back(describe(plan));
   }
   for (const HelperFolder& folder : request.folders) {
-    if (const Result<> removed = remove_old_votes(folder.path); !removed) return fail(removed.error());
+    if (const Result<> removed = retire_old_votes(folder.path); !removed) return fail(removed.error());
   }
   return clear_old_etcd(request.pool, *etcd).map([&] { return std::move(lines); });
 }

@@ -3,10 +3,30 @@
 #include <fmt/ranges.h>
 
 #include "common/format/envelope.hpp"
+#include "helper/ledger/chain.hpp"
 #include "operator/migrate/store_traces.hpp"
 
 namespace tp::migrate {
 namespace {
+
+bool has_block(const MergedLedger& ledger, const Vote& vote) {
+  const std::span<const Vote> step = votes_in_step(ledger, vote.step);
+  const auto found = std::ranges::lower_bound(step, vote.slot, {}, &Vote::slot);
+  return vote.step < ledger.published ||
+         (found != step.end() && found->slot == vote.slot && found->digest == vote.digest);
+}
+
+bool has_blocks(const MergedLedger& ledger, const std::vector<Vote>& votes) {
+  return std::ranges::all_of(votes, [&](const Vote& vote) { return has_block(ledger, vote); });
+}
+
+// Runs of those releases have no random uid. True if the store shows that no copy can be of this one.
+bool is_namesake(const Traces& traces, const Finding& finding) {
+  return std::ranges::all_of(traces.copies, [&](const OldCopy& copy) {
+    return copy.state.published > traces.store.published ||
+           (finding.kind == Finding::Kind::kAtRest && !has_blocks(finding.ledger, copy.state.votes));
+  });
+}
 
 class Planner {
  public:
@@ -98,8 +118,7 @@ class Planner {
       if (!first && !is_damage(first.error())) return fail(first.error());
       note_keeper(id, traces.copies, first && first->pool.id == request_.name.id);
       if (Result<> all = check_none_was_left_out(id, traces.copies); !all) return all;
-      const bool is_only_in_journals = first && links->size() == 1 && !first->parked();
-      return is_only_in_journals ? add_linked(info, std::move(traces), *first) : Result<>();
+      return first && links->size() == 1 ? add_linked(info, std::move(traces), *first) : Result<>();
     }
     const Result<bool> closed = has_file(store_, layout::closed(id));
     if (!closed || *closed) return closed.map([](bool /*closed*/) {});
@@ -108,7 +127,8 @@ class Planner {
     traces.store = std::move(*stored);
     Result<Finding> finding = weigh(traces);
     if (!finding) return fail(finding.error().code, "{}: {}", to_string(id), finding.error().message);
-    note_keeper(id, traces.copies, finding->kind != Finding::Kind::kForeign);
+    note_keeper(id, traces.copies,
+                finding->kind != Finding::Kind::kForeign && !is_namesake(traces, *finding));
     if (finding->kind == Finding::Kind::kForeign) return {};
     missing_.insert(finding->members.begin(), finding->members.end());
     if (finding->lacks_copies) short_of_copies_.push_back(to_string(id));
@@ -127,8 +147,14 @@ class Planner {
     Result<StoreTraces> stored = read_store_traces(store_, info, request_.name);
     if (!stored) return fail(stored.error());
     traces.store = std::move(*stored);
-    if (Result<Finding> finding = weigh(traces);
-        finding && id_of_first(id, epoch, finding->ledger) == epoch.id) {
+    Result<Finding> finding = weigh(traces);
+    if (epoch.parked()) {
+      const Result<MergedLedger> parked = read_snapshot(store_, id, epoch.snapshot);
+      if (!parked) return fail(parked.error());
+      if (finding && has_blocks(*parked, finding->ledger.votes)) return {};
+      return fail(outdated_migration_error(id, epoch));
+    }
+    if (finding && id_of_first(id, epoch, finding->ledger) == epoch.id) {
       finding->kind = Finding::Kind::kLive;
       for (const Identity& member : epoch.members) missing_.insert(member.id);
       plans_.push_back({id, info, info.sequence, std::move(*finding), epoch.closed(), epoch});
@@ -177,7 +203,7 @@ class Planner {
 }  // namespace
 
 ConfigId id_of_first(const RunId& run, Epoch epoch, const MergedLedger& ledger) {
-  epoch.id = {};
+  epoch.opened_id = epoch.id = {};
   std::vector<std::tuple<StepIndex, Slot, Digest>> blocks;
   blocks.reserve(ledger.votes.size());
   for (const Vote& vote : ledger.votes) blocks.emplace_back(vote.step, vote.slot, vote.digest);

@@ -117,6 +117,13 @@ Result<Finding> weigh_uncounted(const Traces& traces) {
   if (is_named) {
     for (const Identity& member : entry->ledger.members) finding.members.insert(member.id);
   }
+  // The store has the successor of each configuration that was handed over while it was up.
+  for (const auto& [id, next] : store.successors) {
+    if (next.members.empty() || next.generation <= store.newest.generation || listed.contains(next.id) ||
+        store.successors.contains(next.id) || is_named)
+      continue;
+    for (const Identity& member : next.members) finding.members.insert(member.id);
+  }
   finding.lacks_copies = (is_named || store.is_claimed) && !store.aside && finding.holders.size() < 2;
   return finding;
 }
