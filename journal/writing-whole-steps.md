@@ -54,4 +54,7 @@ A connection counts its writer's steps from `open` on. If another one ends steps
 | Ask the ledger at each `step` | Every step of every writer would wait for the pool before it takes an array, also in an outage, for the sake of two live programs on one seat |
 | Move a step of several parts | Its place is in each part's record, and saved parts are freed at once. The writer would have to keep the whole step |
 
-`test_an_overtaken_connection_may_end_a_step_of_several_parts` is expected to fail.
+Asking only for steps of several parts was weighed too. A search reads the very register that the writer is about to commit, in several rounds of a quorum, and every large step of a burst would pay that.
+
+The two connections are nearly always a rank's and its worker's. So connections post each saved step in 24 KB of memory that forked processes share, and a step catches up with that before its first part leaves. It takes no message and no wait.
+`test_an_overtaken_connection_may_end_a_step_of_several_parts` and `test_also_in_turns_with_a_forked_worker` show it. A spawned worker or another program shares no memory: `test_also_if_another_program_has_overtaken_it` is expected to fail.

@@ -8,8 +8,10 @@
 
 **Fix.** As it connects, a rank asks the kernel which names other users have, and passes over those. Probing by `connect` misses a socket that does not listen, and probing by `bind` would disturb the ranks' election.
 
-**Left.** A connection keeps its name, so one that is taken just after the uplink has died still leaves those ranks by themselves. So does a kernel without `unix_diag`, or before 5.3.
+A connection at first kept its name, so one that was taken just after the uplink had died left those ranks by themselves. It now chooses again whenever it starts an uplink.
 
-**Test.** `test_a_rank_has_an_uplink_though_another_user_has_its_name`.
+**Limit.** A kernel without `unix_diag`, or before 5.3, does not say who has a name. Ranks then use private uplinks.
 
-**Cost.** One listing of the machine's Unix sockets for each connection.
+**Test.** `test_a_rank_has_an_uplink_though_another_user_has_its_name` and `test_also_if_that_user_takes_it_as_the_rank_s_uplink_dies`.
+
+**Cost.** One listing of the machine's Unix sockets for each link to an uplink.

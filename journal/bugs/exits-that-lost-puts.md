@@ -34,6 +34,7 @@ An independent test found that the first thread still ended with 0 if an exit ha
 
 **What is left.** A handler that has interrupted `malloc` holds a lock that saving the puts needs, and the library cannot see that it does. `test_exit_from_a_signal_handler_that_has_interrupted_malloc_ends` is expected to fail.
 A probe of the lock from another thread could only time out, which a busy thread does too, and the one way out is `_exit`. That would skip the exit handlers of programs that are sound.
+Even a perfect probe would not do. A trial build took every exit for an interrupted one, and so only polled, without allocating. It still hung, in glibc's `exit`, which itself frees the list of handlers once there have been over 32. The spare handlers alone are more.
 
 ## Workers of Python 3.13
 

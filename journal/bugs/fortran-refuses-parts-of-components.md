@@ -6,6 +6,8 @@
 
 **Fix.** The first is taken, under gfortran 12 only, which cannot compile the same with `%im`. [With two dimensions](fortran-took-imaginary-parts-for-real.md) it can, so those are refused. The second has no fix: `transpose(cells%y)` comes with the address of the cell and not of `y`, so it cannot be told from `transpose(cells%x)`. The refusal names it.
 
+Of six forms of dummy argument that were tried, only the two with `contiguous` get the values of `transpose(cells%y)`. They make the compiler copy every section, such as each array without its ghost cells, so they were not taken.
+
 **Test.** `test_fortran_puts_the_real_part_of_a_component`. `test_fortran_puts_a_transposed_component` is expected to fail.
 
 **Cost.** None.

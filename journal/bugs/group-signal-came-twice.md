@@ -8,8 +8,12 @@ So an idle `cat` stands in the group with all signals blocked, and a signal that
 A sender that signals `tidepool run` first and the others afterwards, as Slurm, systemd and `timeout` do, still reached the job twice. The command now gives the `cat` half a second to get the signal.
 It holds its own in their order meanwhile. At first it left them pending, which a tester found to merge and reorder them.
 
-**Cost.** A signal for `tidepool run` alone reaches the job half a second late.
+A tester of launches found that `scancel --signal` still reached a job twice if it had a group of its own, since the `cat` could not tell a signal for the group from one for each process. A second `cat` stands in its own group, and speaks for such a job.
 
-**Limit.** A sender that picks out both `tidepool run` and its job, and not the rest of the group, reaches the job twice. Linux shows a signal that another process has taken only to a tracer.
+`pkill -f solver` picked both the job and `tidepool run -- solver`. The command now blanks the job's words in its own arguments.
 
-**Tests.** `test_a_signal_to_the_process_group_reaches_the_job_once` and `test_so_does_one_that_is_sent_to_the_command_first`.
+**Cost.** A signal that the job has not had reaches it half a second late. `ps` shows the job's words only on the job's own line.
+
+**Limit.** A sender that names both `tidepool run` and its job, and not the rest of the group, reaches the job twice. Linux shows a signal that another process has taken only to a tracer.
+
+**Tests.** `test_a_signal_to_the_process_group_reaches_the_job_once`, `test_so_does_one_that_is_sent_to_the_command_first`, `test_and_one_for_each_process_if_the_job_has_left_the_group` and `test_a_search_for_the_job_s_words_does_not_find_the_command_too`.

@@ -11,4 +11,11 @@
 **Test.** `test_a_job_fails_for_unsent_steps_of_a_run_that_has_gone_idle`.
 
 **Cost.** A few reads for each simulation's name. Done for every job, that took a tester 25 s with 1,000 names, so it is done only if no other way has found a run.
-An idle run with no unpublished block is therefore still missed if the job has another run that is found.
+
+## Beside a run that is found
+
+Such a run was still missed if the job had another. It now keeps its mark in `.unfinished` until it has the step that `finish` named, or is closed, so the ordinary listing has it. The store is also searched if that listing is cut short.
+
+**Test.** `test_also_beside_a_run_that_it_finds`.
+
+**Cost.** `status` lists such a run too.

@@ -15,4 +15,6 @@
 **A fix for workers failed.** Forked workers left the run's declaration in shared memory, and the rank gave up its seat as it exited. That failed the faulty job.
 But a tester's correct job got 120 too, since a worker that was forked twice outlives its rank unseen. So did a job whose workers had handled an error. A false error is worse than a missing one, so it was undone.
 
+**Workers did not even warn,** although the manual says that a process names the block. They now do, as any rank does. A correct job's worker may so name a block that a later one sends. `test_a_rank_s_worker_names_that_block` shows it.
+
 **Test.** `test_a_plain_launch_fails_for_a_block_that_is_never_sent` is expected to fail.

@@ -15,5 +15,23 @@ Version 4 warns of a listed variable that is not set, and LSF is not known to se
 
 **Cost.** Open MPI 4 prints a warning if the job's script has unset one of the forwarded variables.
 
-**A bug that this caused.** A tester found that Open MPI 4 then aborts if the user gives `mca_base_env_list`, and drops the `-x` lines of a tune file. So nothing is forwarded if the command, its environment or `ompi_info` shows either, and such a job keeps the old bugs.
-Asking `ompi_info` adds 0.25 s to the start. One in a script cannot be seen, and that is open. The forwarding stays, since the old bug lost data.
+## A bug that this caused
+
+A tester found that Open MPI 4 then aborts if the user gives `mca_base_env_list`, and drops the `-x` lines of a tune file.
+
+| The user's list is in | Now |
+|---|---|
+| The environment, or a file of settings that `ompi_info` shows | Ours is added to it. Asking takes 0.25 s |
+| The command, or a script among its words | Nothing is forwarded, so that job keeps the first bug |
+| A file that the script reads, or a module | Open MPI still aborts. The forwarding stays, since the first bug lost data |
+
+No other way was found to carry a variable from `mpirun`'s environment through ssh:
+
+| Way | Why not |
+|---|---|
+| List only variables that a submission sets | Open MPI warns of each that is missing, in every launch |
+| Our own `plm_rsh_agent` | It would replace a site's, and a script's would replace ours |
+| Our own `mpirun` or `sbatch` in `PATH` | A module or a full path passes it by |
+| A rank behind ssh learns from one on `mpirun`'s machine | It would wait for a peer |
+
+**Tests.** `test_also_by_a_script` and `test_a_submitted_job_has_its_own_run_beside_a_site_s_list`. `test_also_by_a_file_that_the_script_reads` is expected to fail.

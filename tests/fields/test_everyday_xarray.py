@@ -57,6 +57,15 @@ def test_selecting_by_time(path, before, chunks):
         u.sel(time="2000-01-19")
 
 
+def test_reindexing_by_time(path):
+    dataset = xarray.open_dataset(path, engine="tidepool")
+    dates = np.array(["2000-02-10", "2000-01-22"], "datetime64[ns]")
+    like = xarray.DataArray([0, 0], {"time": dates}, "time")
+    for u in dataset.reindex(time=dates)["u"], dataset["u"].reindex_like(like):
+        np.testing.assert_array_equal(u.transpose("time", "x"), [VALUES[2], [np.nan] * 3])
+    np.testing.assert_array_equal(dataset["u"].reindex(time=dates, method="nearest"), VALUES[[2, 1]])
+
+
 def test_other_arrays_select_as_without_the_backend(path):
     xarray.open_dataset(path, engine="tidepool")
     with pytest.raises(KeyError, match="no index found"):

@@ -44,7 +44,8 @@ struct CountedJob::Rank {
         local(pool.fabric, process, {}, sim::Endpoint::Reach::kLocal),
         network(pool.fabric, process, {user}),
         session(process, network,
-                {machine.seeds, Encode::kRank, SharedUplink{&local, machine.site.name, [] {}}}) {}
+                {machine.seeds, Encode::kRank,
+                 SharedUplink{&local, [name = machine.site.name] { return name; }}}) {}
 
   uint32_t number;
   sim::Process& process;

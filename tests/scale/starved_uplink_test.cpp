@@ -27,7 +27,7 @@ Duration time_until_left(std::optional<double> share) {
     return ProcessState{.is_runnable = true,
                         .cpu_time = 1h + from_seconds(to_seconds(scheduler.now()) * *share)};
   };
-  Line line(rank, to_pool, {}, SharedUplink{&to_uplink, site.name, [] {}, look});
+  Line line(rank, to_pool, {}, SharedUplink{&to_uplink, [&] { return site.name; }, look});
   line.call(Keep(), [](const Result<NoReply>& /*answer*/) {});
   while (!line.falls_back() && scheduler.now() < 10s) scheduler.run_for(10ms);
   scheduler.stop();

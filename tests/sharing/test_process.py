@@ -156,16 +156,21 @@ def test_without_the_program_a_rank_sends_by_itself(ranks, program):
     assert ranks.end() == [0] and rank.stderr.read() == b""
 
 
-def name_of_an_ended_uplink(ranks):
-    first = ranks.start(2, 0)
-    [uplink] = ranks.await_saved(1)
+def name_of(uplink):
     sockets = [line.split() for line in Path("/proc/net/unix").read_text().splitlines()[1:]]
     files = open_files(uplink)
     [name] = {columns[7] for columns in sockets if len(columns) > 7 and f"socket:[{columns[6]}]" in files}
+    return "\0" + name[1:]
+
+
+def name_of_an_ended_uplink(ranks):
+    first = ranks.start(2, 0)
+    [uplink] = ranks.await_saved(1)
+    name = name_of(uplink)
     ranks.processes.remove(first)
     first.kill()
     wait_until(lambda: not is_running(uplink), what="the uplink to end")
-    return "\0" + name[1:]
+    return name
 
 
 def test_a_rank_has_an_uplink_though_another_user_has_its_name(ranks):
@@ -179,6 +184,26 @@ def test_a_rank_has_an_uplink_though_another_user_has_its_name(ranks):
         listening.listen()
         ranks.start(2, 1)
         assert len(ranks.await_saved(2)) == 1 and ranks.end() == [0, 1]
+
+
+def test_also_if_that_user_takes_it_as_the_rank_s_uplink_dies(ranks):
+    if os.geteuid() != 0:
+        pytest.skip("another user's socket needs root")
+    rank = ranks.start()
+    [uplink] = ranks.await_saved(1)
+    name = name_of(uplink)
+    with socket.socket(socket.AF_UNIX) as squatter:
+        os.fchown(squatter.fileno(), 65534, 65534)
+        rank.send_signal(signal.SIGSTOP)
+        try:
+            os.waitpid(rank.pid, os.WUNTRACED)
+            os.kill(uplink, signal.SIGKILL)
+            wait_until(lambda: name[1:] not in Path("/proc/net/unix").read_text(), what="a free name")
+            squatter.bind(name)
+        finally:
+            rank.send_signal(signal.SIGCONT)
+        wait_until(lambda: set(uplinks(ranks.folder)) - {uplink}, 60, "another uplink")
+        assert ranks.end() == [0]
 
 
 def test_a_rank_sends_by_itself_if_a_stranger_has_the_name(ranks):

@@ -45,7 +45,11 @@ void SimulatedRank::start() {
   Endpoint& local =
       networks_.emplace_back(history_.world.fabric, process, Principal{}, Endpoint::Reach::kLocal);
   SessionConfig config{seeds_for(*history_.cluster, process), plan_.encode};
-  if (shares_) config.shared = {&local, machine_.address, [this] { machine_.start_uplink(); }};
+  const auto start = [this] {
+    machine_.start_uplink();
+    return machine_.address;
+  };
+  if (shares_) config.shared = {&local, start};
   config.workers = &workers_.emplace_back(history_.world.files, process);
   session_ = std::make_unique<Session>(process, network, std::move(config));
   threads_ = std::make_unique<Scope>();

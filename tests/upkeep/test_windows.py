@@ -368,8 +368,7 @@ def test_a_window_does_not_keep_an_attribute_that_its_steps_have_disputed(shared
             for number, phase in enumerate([7, 7, writer, writer]):
                 with sim.step(number, attributes={"phase": phase}) as step:
                     step.put("u", np.ones(1), (writer,), (2,), mean_over=2, attributes={"phase": phase})
-    windows = tidepool.results(shared_pool.store)["disputed.over2"]
-    wait_until(lambda: len(windows.steps()) == 2, what="both windows")
-    for number, phase in zip(windows.steps(), [7, None]):
-        step = windows[number]
+    wait_until(lambda: any(shared_pool.store.glob("disputed.over2/*/manifests/0*")), what="a window")
+    for number, phase in (0, 7), (2, None):
+        step = published(shared_pool, "disputed.over2", number)
         assert step.attributes.get("phase") == step["u_mean"].attributes.get("phase") == phase

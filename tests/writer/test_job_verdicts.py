@@ -6,7 +6,6 @@ import pytest
 
 import tidepool
 from faults.rig.network import namespaces_unavailable
-from open_bugs.expecting import expect, open_bug
 from support.build import TIDEPOOL
 from support.cluster import Cluster
 from writer.ranks import assert_quiet, command, judged_job as job
@@ -53,11 +52,9 @@ def test_a_job_fails_for_unsent_steps_of_a_run_that_has_gone_idle(make_pool, els
     assert_loss(idle_job(make_pool(3, "--idle-time", 2), elsewhere, tmp_path))
 
 
-@open_bug("the whole store is searched only if no run has been found")
 def test_also_beside_a_run_that_it_finds(make_pool, elsewhere, tmp_path):
     pool = make_pool(3, "--idle-time", 2)
-    done = idle_job(pool, elsewhere, tmp_path, command(pool, "found", "start(); put([0])"))
-    expect(done.returncode != 0, "the job passed")
+    assert_loss(idle_job(pool, elsewhere, tmp_path, command(pool, "found", "start(); put([0])")))
 
 
 def test_and_for_those_of_a_run_that_it_has_closed(shared_pool):

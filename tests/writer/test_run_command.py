@@ -234,10 +234,10 @@ def test_a_signal_to_the_process_group_reaches_the_job_once(sent, leaves):
         assert running.stdout.read() == "" and running.wait() == 0
 
 
-def heard_again(then):
+def heard_again(then, *arguments):
     """The signals after the first, if the command gets one and then those of its children that are chosen."""
-    with subprocess.Popen([*judged(), sys.executable, "-c", LISTENER], stdout=subprocess.PIPE, text=True,
-                          start_new_session=True) as running:
+    with subprocess.Popen([*judged(), sys.executable, "-c", LISTENER, *arguments], stdout=subprocess.PIPE,
+                          text=True, start_new_session=True) as running:
         running.stdout.readline()
         children = Path(f"/proc/{running.pid}/task/{running.pid}/children").read_text().split()
         running.send_signal(signal.SIGUSR1)
@@ -254,6 +254,17 @@ def heard_again(then):
                          ids=["each", "group"])
 def test_so_does_one_that_is_sent_to_the_command_first(then):
     assert heard_again(then) == ""
+
+
+def test_and_one_for_each_process_if_the_job_has_left_the_group():
+    assert heard_again(lambda _, children: children, "leaves") == ""
+
+
+def test_a_search_for_the_job_s_words_does_not_find_the_command_too():
+    with subprocess.Popen([*judged(), "sh", "-c", "echo; read solver"], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as running:
+        running.stdout.readline()
+        assert Path(f"/proc/{running.pid}/cmdline").read_text().rstrip("\0").endswith("tidepool\0run\0--")
 
 
 @open_bug("nothing shows that the job has had it")
@@ -279,10 +290,31 @@ def test_open_mpi_may_be_given_a_list_of_variables(tmp_path):
     assert job(*judged(listing)).stdout == "1\n"
 
 
+@pytest.mark.parametrize("option", ["--mca mca_base_env_list A=1", '--tune "$0.tune"'])
+def test_also_by_a_script(tmp_path, option):
+    (tmp_path / "job.tune").write_text("-x A=1\n")
+    (tmp_path / "job").write_text(f"{shlex.join(OPEN_MPI)} {option} -n 1 printenv A")
+    assert job(*judged(), "sh", tmp_path / "job").stdout == "1\n"
+
+
 @open_bug("Open MPI 4 takes only one list")
-def test_also_by_a_script(tmp_path):
-    (tmp_path / "job").write_text(shlex.join(OPEN_MPI) + " --mca mca_base_env_list A=1 -n 1 printenv A")
+def test_also_by_a_file_that_the_script_reads(tmp_path):
+    (tmp_path / "job.site").write_text("export OMPI_MCA_mca_base_env_list=A=1")
+    (tmp_path / "job").write_text(f'. "$0.site"; {shlex.join(OPEN_MPI)} -n 1 printenv A')
     expect(job(*judged(), "sh", tmp_path / "job").stdout == "1\n", "mpirun has failed")
+
+
+@pytest.mark.parametrize("place", ["file", "variable"])
+def test_a_submitted_job_has_its_own_run_beside_a_site_s_list(shared_pool, tmp_path, place):
+    settings = {"mca_base_env_list": "A=1:2,PYTHONPATH", "mca_base_env_list_delimiter": ","}
+    variables = {f"OMPI_MCA_{name}": value for name, value in settings.items() if place == "variable"}
+    if place == "file":
+        (tmp_path / ".openmpi").mkdir()
+        (tmp_path / ".openmpi/mca-params.conf").write_text("".join(f"{n}={v}\n" for n, v in settings.items()))
+    mpirun = [word for word in through_ssh(tmp_path) if word not in ("-x", "PYTHONPATH")]
+    ended = launch(judged(["env", "ENVIRONMENT=BATCH", "PBS_JOBID=2", *mpirun]), 2, shared_pool, place,
+                   "assert os.environ['A'] == '1:2'; start(2); put([0], rank)", HOME=tmp_path, **variables)
+    assert ended.returncode == 0 and steps(shared_pool, place) == [[0]], ended.stderr
 
 
 def is_pending(pid, sent):

@@ -12,6 +12,7 @@ from numpy.testing import assert_array_equal
 import tidepool
 from support.processes import wait_until
 from support.writing import noise, paused, published
+from writer.ranks import assert_quiet, run
 
 ONES = np.ones(4)
 SEVERAL_PARTS = 5_000_000  # Floats.
@@ -190,11 +191,40 @@ def test_so_may_it_submit_a_row_of_them(shared_pool, connection, lead):
     assert list(series.steps) == list(series.values) == list(range(lead + 13))
 
 
-@pytest.mark.xfail(strict=True, raises=tidepool.Conflict, reason="its saved parts have the place in them")
 def test_an_overtaken_connection_may_end_a_step_of_several_parts(shared_pool, connection):
-    early = connection.open("pinned", writer=0, writers=1)
+    early, values = connection.open("pinned", writer=0, writers=1), noise(SEVERAL_PARTS)
     with tidepool.connect(shared_pool.file) as other:
         write(other.open("pinned", writer=0, writers=1), 10, ONES)
+    write(early, 20, values)
+    assert_array_equal(published(shared_pool, "pinned", 20)["u"][...], values)
+
+
+TAKING_TURNS = f"""
+def opened():
+    return tidepool.connect(sys.argv[1]).open(sys.argv[2], "r", writer=0, writers=1)
+def write(sim, number, shape=1):
+    with sim.step(number) as step:
+        step.put("u", numpy.full(shape, number, "float32"))
+large = {SEVERAL_PARTS}
+"""
+
+
+def test_also_in_turns_with_a_forked_worker(shared_pool):
+    assert_quiet(run(shared_pool, "turns", TAKING_TURNS + """
+sim = opened()
+for number in 0, 3:
+    if os.fork() == 0:
+        write(own := opened(), number); own.flush(); os._exit(0)
+    os.wait()
+    write(sim, number + 1); write(sim, number + 2, large); sim.flush()
+sim.finish(5)"""))
+    assert [published(shared_pool, "turns", number)["u"][...].max() for number in range(6)] == list(range(6))
+
+
+@pytest.mark.xfail(strict=True, raises=tidepool.Conflict, reason="its saved parts have the place in them")
+def test_also_if_another_program_has_overtaken_it(shared_pool, connection):
+    early = connection.open("programs", "r", writer=0, writers=1)
+    assert_quiet(run(shared_pool, "programs", TAKING_TURNS + "write(sim := opened(), 10); sim.flush()"))
     write(early, 20, noise(SEVERAL_PARTS))
 
 

@@ -53,6 +53,12 @@ def test_and_so_is_that_of_a_rank_that_has_gone(shared_pool, way):
     assert rank.returncode != 0 and LACKS_BLOCK_1 in rank.stderr, rank.stderr
 
 
+def test_a_rank_s_worker_names_that_block(shared_pool):
+    text = program("worker", "put(range(2 - rank), rank)")
+    ranks = [run(shared_pool, "warned", text, **under_srun(rank, 2)) for rank in (1, 0)]
+    assert ranks[1].stderr.count(LACKS_BLOCK_1) == 1, ranks[1].stderr
+
+
 def test_an_error_that_the_program_has_handled_does_not_come_again_at_exit(shared_pool):
     assert_quiet(run(shared_pool, "handled", """
 start(2); pool.close(); start(2); put([0, 1, 2], 0)

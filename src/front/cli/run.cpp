@@ -50,7 +50,7 @@ Result<> add_runs_named(const std::string& run, const std::string& path, std::se
   Result<LeftRuns> unlisted = client.add_left_runs(status->runs, "");
   // A search of the whole store is the last resort.
   const auto has_name = [&](const RunSummary& each) { return each.id.run == run; };
-  if (unlisted && runs.empty() && std::ranges::none_of(status->runs, has_name))
+  if (unlisted && (unlisted->more > 0 || (runs.empty() && std::ranges::none_of(status->runs, has_name))))
     unlisted = client.add_left_runs(status->runs, "", run);
   for (const RunSummary& each : status->runs) {
     const auto is_same = [&](const OpenedRun& noted) { return noted.run == each.id; };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/format/over_time.hpp"
 #include "common/store/owners.hpp"
 #include "common/store/results.hpp"
 #include "common/store/run_order.hpp"
@@ -15,6 +16,18 @@ namespace {
 
 bool lacks_key(const NameSeen& seen, const std::string& key) {
   return std::ranges::count(seen.entries, key.substr(key.rfind('/') + 1), &StoreEntry::name) == 0;
+}
+
+// A writer's run would supersede them. Writers keep such a name that they took before there were windows.
+Result<> check_no_windows(Store& store, const std::string& name) {
+  if (!is_name_of_windows(name)) return {};
+  return list_runs(store, name).and_then([&](const std::vector<RunInfo>& runs) -> Result<> {
+    const auto has_windows = [](const RunInfo& run) {
+      return run.declaration.attributes.contains(kFirstWindowAttribute);
+    };
+    if (std::ranges::none_of(runs, has_windows)) return {};
+    return fail(Code::kInvalid, "'{}' is kept for the pool's statistics over steps", name);
+  });
 }
 
 }  // namespace
@@ -61,6 +74,7 @@ Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, 
   if (is_new && is_free) expect_run();
   const Result<std::string> owner = claim_name(store, id.name, who);
   if (!owner) return fail(owner.error());
+  if (const Result<> is_open = check_no_windows(store, id.name); !is_open) return fail(is_open.error());
   if (is_new && !is_free) expect_run();  // Nothing is written under a name that is known to be another's.
 
   const Result<uint64_t> sequence = next_sequence(store, id, seen.entries);

@@ -191,8 +191,9 @@ Result<> mark_stored(Store& store, const RunId& run, const Result<RunInfo>& info
     });
     if (!closed) return closed;
   }
-  return info && snapshot && snapshot->blocks.empty() ? clear_mark(store, entry_of(*info, epoch))
-                                                      : Result<>();
+  const bool is_settled =
+      snapshot && snapshot->blocks.empty() && !awaits_its_end(epoch, snapshot->published, snapshot->last);
+  return info && is_settled ? clear_mark(store, entry_of(*info, epoch)) : Result<>();
 }
 
 // Steps are published in order, so one that is proved to be vouches for those before it. A file's name proves

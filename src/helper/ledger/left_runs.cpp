@@ -98,7 +98,8 @@ Result<RunId> read_note(Store& store, const std::string& note, bool was_away) {
     if (!run || !run->head.parked()) return about->run;
     const Result<MergedLedger> ledger = read_snapshot(store, about->run, run->head.snapshot);
     if (!ledger && !is_damage(ledger.error())) return fail(ledger.error());
-    if (!ledger || !ledger->votes.empty()) return about->run;
+    if (!ledger || !ledger->votes.empty() || awaits_its_end(run->head, ledger->published, ledger->last))
+      return about->run;
     if (run->head.number < about->opened)
       return fail(Code::kNotFound, "{} is about to be resumed", to_string(about->run));
   }

@@ -8,6 +8,12 @@
 
 namespace tp {
 
+// A run keeps its mark if its writers have named a last step that it lacks, so that their job's check finds
+// it.
+inline bool awaits_its_end(const Epoch& epoch, StepIndex published, std::optional<StepIndex> last) {
+  return epoch.kind != EpochKind::kClosed && last >= published;
+}
+
 // Call it before a parked run gets the members of `run`.
 Result<> mark_open(Store& store, const RunEntry& run);
 // Removes the mark that was made when the ledger last came out of the store.

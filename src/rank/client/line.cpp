@@ -37,8 +37,7 @@ Line::End Line::connect() {
     private_ = std::make_unique<Private>(loop_, pool_, seeds_);
     listen_to(private_->rpc);
   } else if (!is_private && shared_link_ == 0) {
-    shared_->start();
-    shared_link_ = shared_rpc_->open(shared_->address);
+    shared_link_ = shared_rpc_->open(shared_->start());
     attached_.clear();
     beats_every_ = 1;
     has_answered_ = false;

@@ -94,9 +94,13 @@ class Session::State {
     RunState& run = runs_.at(handle);
     const FindStep request{run.declaration.id, seat, number};
     const Result<SeatPlace> place = co_await ask_about(run, request, timeout);
-    if (place) run.seats.note_place(seat, *place);
-    seats_changed_.notify();
+    if (place) note_place(handle, seat, *place);
     co_return place;
+  }
+
+  void note_place(RunHandle handle, uint32_t seat, const SeatPlace& place) {
+    runs_.at(handle).seats.note_place(seat, place);
+    seats_changed_.notify();
   }
 
   Task<Result<SendReport>> send(RunHandle handle, OutgoingBlock block, Instant called) {
@@ -396,6 +400,10 @@ bool Session::is_finished(RunHandle run) const { return state_->is_finished(run)
 void Session::find_step(RunHandle run, uint32_t seat, std::optional<int64_t> number, Duration timeout,
                         std::function<void(Result<SeatPlace>)> done) {
   state_->start(state_->find_step(run, seat, number, timeout), std::move(done));
+}
+
+void Session::note_place(RunHandle run, uint32_t seat, const SeatPlace& place) {
+  state_->note_place(run, seat, place);
 }
 
 void Session::send(RunHandle run, OutgoingBlock block, Instant called,

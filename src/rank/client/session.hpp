@@ -54,6 +54,8 @@ class Session {
   // `timeout`. It must have succeeded once before the seat's first ending is sent.
   void find_step(RunHandle run, uint32_t seat, std::optional<int64_t> number, Duration timeout,
                  std::function<void(Result<SeatPlace>)> done);
+  // Such an answer, from another connection.
+  void note_place(RunHandle run, uint32_t seat, const SeatPlace& place);
 
   // One attempt, answered within 2 s of `called` (the moment that the user's call began). Errors are
   // permanent: kInvalid, kConflict or kClosed. After kBusy or kInDoubt, the same call may be made again at

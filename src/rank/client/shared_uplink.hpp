@@ -16,9 +16,8 @@ struct ProcessState {
 
 // How a rank reaches the uplink that it shares with the other ranks of its job on its machine.
 struct SharedUplink {
-  Network* network = nullptr;  // The rank's own.
-  Address address;
-  std::function<void()> start;  // Unless it runs. Once this returns, a link to the address waits for it.
+  Network* network = nullptr;      // The rank's own.
+  std::function<Address()> start;  // Unless it runs. A link to the address that this gives waits for it.
   // Until the uplink has started, its address may still be that of the rank which starts it.
   std::function<ProcessState(bool has_started)> look = [](bool /*has_started*/) { return ProcessState(); };
 };

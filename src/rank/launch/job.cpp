@@ -8,6 +8,7 @@
 #include <iterator>
 
 #include "common/base/digest.hpp"
+#include "rank/launch/open_mpi.hpp"
 
 namespace tp {
 namespace {
@@ -42,31 +43,14 @@ bool is_submitted(const std::string& commands_batch, const Surroundings& surroun
          (!is_as_left && !own_batch.empty() && !commands_batch.empty());
 }
 
-// From its files of settings.
-bool open_mpi_has_list() {
-  // NOLINTNEXTLINE(concurrency-mt-unsafe, cert-env33-c)
-  return std::system(
-             "(timeout 10 ompi_info --parsable --level 9 --param mca base | "
-             "grep -q ':mca_base_env_list:value:.') </dev/null 2>/dev/null") == 0;
-}
-
 // Has Open MPI give its ranks behind ssh all that given_run() goes by, with the values that mpirun has.
-// `mca_base_env_list` would do, but cannot be combined with -x.
 void add_forwarding(std::map<std::string, std::string>& variables, const Surroundings& surroundings,
                     const std::vector<std::string>& command) {
-  constexpr const char* kOfVersion4 = "OMPI_MCA_mca_base_env_list_internal";
   constexpr const char* kOfVersion5 = "PMIX_MCA_pmdl_ompi_include_envars";
   const bool is_under_lsf = surroundings.has_any({"LSB_JOBID"});
   if (!is_under_lsf) variables[kQueueVariable] = "";  // Version 4 warns of a variable that is not set.
-  const std::string list =
-      fmt::format("{};{};{}", kBatchVariable, is_under_lsf ? "LSB_JOBID" : kQueueVariable, kRunVariable);
-  // It cannot be combined with a list or a file of the user's.
-  const auto gives_list = [](const std::string& word) {
-    return word.find("mca_base_env_list") != std::string::npos || word.ends_with("-tune");
-  };
-  if (!surroundings.has_any({"OMPI_MCA_mca_base_env_list"}) && std::ranges::none_of(command, gives_list) &&
-      !open_mpi_has_list())
-    variables[kOfVersion4] = list;
+  variables.merge(open_mpi_4_forwarding(
+      {kBatchVariable, is_under_lsf ? "LSB_JOBID" : kQueueVariable, kRunVariable}, surroundings, command));
   variables[kOfVersion5] = fmt::format("{},{},{},LSB_JOBID", surroundings.text(kOfVersion5, "OMPI_*,OPAL_*"),
                                        kBatchVariable, kRunVariable);
 }

@@ -10,8 +10,10 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <cstring>
 #include <deque>
 #include <fstream>
+#include <map>
 #include <utility>
 
 #include "common/env/loop.hpp"
@@ -24,15 +26,18 @@ constexpr Duration kRoundTime = 500ms;
 constexpr int kLookPeriodMs = 5;
 constexpr std::array kAwaited{SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIGXCPU, SIGCHLD};
 
+enum class Group : uint8_t { kOurs, kItsOwn };
+
 // It has these signals blocked.
 tl::expected<pid_t, std::error_code> start_in_group(std::vector<std::string> command, const sigset_t& blocked,
-                                                    int input = -1) {
+                                                    int input = -1, Group group = Group::kOurs) {
   std::vector<char*> words(command.size() + 1);
   std::ranges::transform(command, words.begin(), [](std::string& word) { return word.data(); });
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setsigmask(&attributes, &blocked);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+  posix_spawnattr_setflags(&attributes,
+                           POSIX_SPAWN_SETSIGMASK | (group == Group::kOurs ? 0 : POSIX_SPAWN_SETPGROUP));
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   if (input >= 0) posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
@@ -46,10 +51,10 @@ tl::expected<pid_t, std::error_code> start_in_group(std::vector<std::string> com
 
 // Nothing in a signal says whether it was sent to a process or to its group. So an idle process stands in the
 // group with every signal blocked, and what is pending there was sent to all. Linux signals a group from its
-// newest process to its oldest.
+// newest process to its oldest. One in a group of its own shows what was sent to each process.
 class Bystander {
  public:
-  Bystander() {
+  explicit Bystander(Group group) : group_(group) {
     if (pipe2(pipe_.data(), O_CLOEXEC) == 0) pid_ = start();
   }
   Bystander(const Bystander&) = delete;
@@ -58,7 +63,7 @@ class Bystander {
     for (const int end : pipe_) close(end);
   }
 
-  // True once for each time that the group has had it.
+  // True once for each time that it has had it.
   bool got(int signal) {
     const uint64_t bit = uint64_t{1} << (signal - 1);
     if (((pending_ | pending_in(pid_)) & bit) == 0) return false;
@@ -71,7 +76,7 @@ class Bystander {
   [[nodiscard]] pid_t start() const {
     sigset_t all;
     sigfillset(&all);
-    return pipe_[0] < 0 ? 0 : start_in_group({"/bin/cat"}, all, pipe_[0]).value_or(0);
+    return pipe_[0] < 0 ? 0 : start_in_group({"/bin/cat"}, all, pipe_[0], group_).value_or(0);
   }
 
   static uint64_t pending_in(pid_t pid) {
@@ -90,6 +95,7 @@ class Bystander {
     waitpid(pid, nullptr, 0);
   }
 
+  Group group_;
   std::array<int, 2> pipe_{-1, -1};
   pid_t pid_ = 0;
   uint64_t pending_ = 0;
@@ -117,22 +123,43 @@ class Relay {
     sigset_t signals;
     sigpending(&signals);
     if (sigismember(&signals, signal) != 1 && std::ranges::none_of(held_, is_same)) return;
-    const bool is_for_all = signal != SIGCHLD && bystander_.got(signal);
+    const bool is_for_all = signal != SIGCHLD && has_reached(job, signal);
     sigemptyset(&signals);
     sigaddset(&signals, signal);
     const timespec at_once{};
     const bool is_new = sigtimedwait(&signals, nullptr, &at_once) == signal;
     if (is_for_all) {
       std::erase_if(held_, is_same);
-      if (getpgid(job) != getpgrp()) kill(job, signal);
     } else if (is_new && signal != SIGCHLD) {
       held_.push_back({signal, std::chrono::steady_clock::now() + kRoundTime});
     }
   }
 
-  Bystander bystander_;
+  // By the bystander that stands as the job does. If the job has just moved, that one's word may be old.
+  bool has_reached(pid_t job, int signal) {
+    const bool is_inside = getpgid(job) == getpgrp();
+    const bool got = (is_inside ? inside_ : outside_).got(signal);
+    const bool was_inside =
+        std::exchange(was_inside_.try_emplace(signal, is_inside).first->second, is_inside);
+    return got && was_inside == is_inside;
+  }
+
+  Bystander inside_{Group::kOurs};
+  Bystander outside_{Group::kItsOwn};
+  std::map<int, bool> was_inside_;  // When each signal was last looked for.
   std::deque<Held> held_;
 };
+
+// Otherwise `pkill -f solver` would signal this process as well as the job.
+void hide_from_own_arguments(const std::vector<std::string>& command) {
+  std::ifstream file("/proc/self/cmdline");
+  const std::string line(std::istreambuf_iterator<char>(file), {});
+  std::string words;
+  for (const std::string& word : command) words += word + '\0';
+  const std::string_view name(program_invocation_name, std::strlen(program_invocation_name) + 1);
+  if (line.starts_with(name) && line.ends_with(words))
+    std::memset(program_invocation_name + line.size() - words.size(), 0, words.size());
+}
 
 }  // namespace
 
@@ -145,6 +172,7 @@ tl::expected<int, std::error_code> run_to_end(std::vector<std::string> command) 
   if (arrivals.fd < 0) return tl::unexpected(std::error_code(errno, std::generic_category()));
   std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, no status would be kept.
   pthread_sigmask(SIG_BLOCK, &awaited, &before);
+  hide_from_own_arguments(command);
   auto child = start_in_group(command, before);
   if (!child && child.error() == std::errc::executable_format_error) {
     command.insert(command.begin(), {"/bin/sh", "-c", R"(exec "$@")", "tidepool run"});

@@ -69,22 +69,28 @@ RankLinks::RankLinks(EventLoop& loop, Workers& workers, const std::filesystem::p
   if (!sharing) return;
   to_uplink_ = loop.client_network({"", pool.credentials.key});
   const std::string detail = serialize(std::tuple(::geteuid(), sharing->job, pool_file_path(path).string()));
-  const Address address = net::unless_anothers(
-      fmt::format("@tidepool-uplink-{}-{:.32}", kWireVersion, derive_pool_id(pool.credentials.key, detail)));
+  const Address name =
+      fmt::format("@tidepool-uplink-{}-{:.32}", kWireVersion, derive_pool_id(pool.credentials.key, detail));
   std::vector<std::string> command = sharing->command;
   command.push_back(path);
-  // Asking for it costs the uplink a connection, so that is done once for each link.
-  const auto id = std::make_shared<pid_t>(0);
-  const auto start = [address, command, &workers, id] {
-    *id = 0;
-    start_unless_running(address, command, workers);
+  struct Found {
+    Address address;
+    pid_t id = 0;  // Asking for it costs the uplink a connection, so that is done once for each link.
+    bool is_used = false;
   };
-  const auto look = [address, id](bool has_started) {
-    if (!has_started) return state_of(listener_at(address));
-    if (*id == 0) *id = listener_at(address);
-    return state_of(*id);
+  const auto found = std::make_shared<Found>(Found{net::unless_anothers(name)});
+  const auto start = [name, command, &workers, found] {
+    // Anybody may take the name of an uplink that has ended.
+    *found = {found->is_used ? net::unless_anothers(name) : found->address, 0, true};
+    start_unless_running(found->address, command, workers);
+    return found->address;
   };
-  shared_ = {to_uplink_.get(), address, start, look};
+  const auto look = [found](bool has_started) {
+    if (!has_started) return state_of(listener_at(found->address));
+    if (found->id == 0) found->id = listener_at(found->address);
+    return state_of(found->id);
+  };
+  shared_ = {to_uplink_.get(), start, look};
 }
 
 }  // namespace tp

@@ -31,6 +31,12 @@ void SeatSteps::learn(const SeatPlace& place) {
   last_ = place.last;
 }
 
+bool SeatSteps::catch_up(const SeatPlace& place) {
+  const auto first = std::ranges::find_if(
+      unsaved_, [](const auto& item) { return !item.second->is_settled() && !item.second->is_resend; });
+  return first != unsaved_.end() && first->second->number > place.last && move_on(*first->second, place);
+}
+
 std::optional<StepIndex> SeatSteps::recall(int64_t number) const {
   if (number > last_) return next_;
   if (number == last_) return next_ - 1;

@@ -67,6 +67,8 @@ class SeatSteps {
   [[nodiscard]] std::string describe(int64_t number) const;
   // What the pool has said of the seat.
   void learn(const SeatPlace& place);
+  // Moves the new steps that are not saved to behind that place. False if they need not move, or cannot.
+  bool catch_up(const SeatPlace& place);
 
   // The step is published without something that its writers disagree on.
   void note_dispute(StepIndex step) { sent_.forget(step); }

@@ -123,8 +123,7 @@ void Watch::judge_leaving(const RunProgress& progress) {
       launch_.seat && !launch_.is_worker && !leave_.is_done && (launch_.ranks > 1 || has_gap);
   // Of the many ranks that exit after all have closed, only the last few speak.
   const bool is_among_last = progress.roll.held < kSentries;
-  const bool is_unattended =
-      has_gap && progress.roll.present == 0 && !launch_.is_worker && !launch_.has_judge;
+  const bool is_unattended = has_gap && progress.roll.present == 0 && !launch_.has_judge;
   const bool is_last_word = leave_.at_exit || (leave_.is_done && launch_.ranks == 1);
   if (!keeps_seat && (is_last_word || !is_unattended)) note_checked();
   const bool has_waited = leave_.at_exit && attendance_->lock()->has_waited;

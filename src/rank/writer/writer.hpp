@@ -154,6 +154,8 @@ class Writer {
   void build_next_part(Lock lock);
   void ask_about(Run& run, Lock lock);
   void reopen(Run& run);
+  // One attempt. The process's other connections hear of a step that it ends.
+  void start_sending(const Run& run, OutgoingBlock block, Instant called, Connection::Done<SendReport> done);
   void advance(Run& run, Lock lock);
   // Follows every change to a watch.
   void attend(Run& run, Lock lock);
@@ -167,6 +169,8 @@ class Writer {
   Result<> admit_put(Run& run, StepIndex step);
   // Sends the attempt's part off, if the piece belongs in the next.
   Result<> make_way(Seated seat, const AttemptRef& attempt, const StepPiece& piece);
+  // Before a part leaves, which ties its step to its index.
+  void catch_up(Seated seat, const StepAttempt& attempt);
   void build_later(Seated seat, PartJob job);
   // Has the ending built, if the attempt is still open. Null if it is saved.
   Result<AttemptRef> stop_taking(Seated seat, uint64_t serial);

@@ -42,8 +42,8 @@ Result<SendReport> Writer::send_once(Run& run, OutgoingBlock block, Instant call
   const StepIndex step = block.step;
   run.watch.took(block.key());
   lock.unlock();
-  Result<SendReport> answer = wait_for_answer<SendReport>(
-      [&](auto done) { connection_.send(run.handle, std::move(block), called, done); });
+  Result<SendReport> answer =
+      wait_for_answer<SendReport>([&](auto done) { start_sending(run, std::move(block), called, done); });
   lock.lock();
   answer = run.watch.attempted(step, std::move(answer), now());
   if (answer && answer->outcome == Outcome::kBusy && step >= run.watch.refused_from())
@@ -238,7 +238,7 @@ void Writer::advance(Run& run, Lock lock) {
       if (steps != nullptr) steps->answered(ticket, answer);
       advance(run, std::move(answering));
     };
-    connection_.send(run.handle, std::move(block), now(), answered);
+    start_sending(run, std::move(block), now(), answered);
   }
 }
 

@@ -4,6 +4,7 @@
 #include "common/protocol/tuning.hpp"
 #include "rank/client/outgoing_part.hpp"
 #include "rank/writer/conversion.hpp"
+#include "rank/writer/seat_board.hpp"
 #include "rank/writer/waiting.hpp"
 #include "rank/writer/writer.hpp"
 
@@ -86,7 +87,8 @@ Result<SeatPlace> Writer::find_step(Run& run, uint32_t seat, std::optional<int64
 
 Result<Writer::Seated> Writer::take_seat(Run& run, uint32_t seat) {
   Lock lock(mutex_);
-  return find_step(run, seat, std::nullopt, Instant::max(), lock).map([&](const SeatPlace& /*place*/) {
+  return find_step(run, seat, std::nullopt, Instant::max(), lock).map([&](const SeatPlace& place) {
+    post_place(key_of_seat(path_.native(), run.declaration.id, seat), place);
     return Seated{&run, &run.seats.at(seat)};
   });
 }
@@ -171,8 +173,34 @@ Result<> Writer::take_piece(Seated seat, const AttemptRef& attempt, const StepPi
 Result<> Writer::make_way(Seated seat, const AttemptRef& attempt, const StepPiece& piece) {
   if (attempt->is_settled()) return fail(attempt->failure);
   return attempt->cutter.check_limits(piece).map([&] {
-    if (attempt->cutter.is_full_for(piece)) build_later(seat, seat.steps->cut_part(attempt, gettid()));
+    if (!attempt->cutter.is_full_for(piece)) return;
+    catch_up(seat, *attempt);
+    build_later(seat, seat.steps->cut_part(attempt, gettid()));
   });
+}
+
+void Writer::catch_up(Seated seat, const StepAttempt& attempt) {
+  Run& run = *seat.run;
+  const std::optional<SeatPlace> place =
+      posted_place(key_of_seat(path_.native(), run.declaration.id, seat.steps->seat()));
+  if (!place || !seat.steps->catch_up(*place)) return;
+  connection_.note_place(run.handle, seat.steps->seat(), *place);
+  if (seat.steps->next() > place->next) run.watch.took({seat.steps->next() - 1, seat.steps->seat()});
+  run.watch.note_number(attempt.index, attempt.number);
+}
+
+void Writer::start_sending(const Run& run, OutgoingBlock block, Instant called,
+                           Connection::Done<SendReport> done) {
+  if (run.declaration.writers > 0 && is_ending(block.slot)) {
+    done = [key = key_of_seat(path_.native(), run.declaration.id, block.slot),
+            place = SeatPlace{block.step + 1, number_in(block.digest)},
+            then = std::move(done)](const Result<SendReport>& report) {
+      const bool is_saved = report && report->outcome == Outcome::kSaved && !report->is_elsewhere;
+      if (is_saved && posted_place(key).value_or(SeatPlace()).next < place.next) post_place(key, place);
+      then(report);
+    };
+  }
+  connection_.send(run.handle, std::move(block), called, std::move(done));
 }
 
 void Writer::build_later(Seated seat, PartJob job) {
