@@ -1,6 +1,7 @@
 """A helper that has a lease but cannot do its work loses its turn: as a holder, an assembler or the dean."""
 
 import errno
+import itertools
 import signal
 
 import numpy as np
@@ -52,12 +53,46 @@ def test_a_holder_whose_disk_breaks_under_a_backlog_holds_nothing_up(make_site, 
         assert (published(site, "jet", step)["f"][:].reshape(blocks, -1) == random_words(MIB)).all()
 
 
-def test_a_helper_whose_whole_folder_hangs_drains(make_site, connect):
-    site = make_site(4)
+def test_a_member_whose_syncs_hang_is_replaced(make_site, connect):
+    site = make_site(5)
+    run = Noise(connect(site.file), 2, 64)
+    run.save(0)
+    victim = site.ledger_members("jet")[0]
+    victim.shim.set(Call.SYNC, f"{victim.dir}/", **HANGS)
+    run.save(0, [1])
+    wait_until(lambda: victim not in site.ledger_members("jet"), what="the ledger to move")
+    assert "failing disk" in site.run("status").stdout
+    site.ledger_members("jet")[0].restart()
+    run.save(1, [0, 1])
+    published(site, "jet", 1)
+
+
+def test_a_disk_that_takes_no_write_is_an_alert_until_it_takes_one(make_site, connect):
+    site, steps = make_site(3), itertools.count()
+    run = Noise(connect(site.file), 1, 64)
+
+    def status_after_a_send():
+        run.save(next(steps))
+        return site.run("status").stdout
+
+    status_after_a_send()
+    victim = site.running()[2]
+    victim.shim.set(Call.WRITE, f"{victim.dir}/", error=errno.EROFS)
+    wait_until(lambda: "failing disk" in status_after_a_send(), what="the alert")
+    assert "now bears 0" in site.run("status").stdout
+    site.mend_files()
+    wait_until(lambda: "failing disk" not in status_after_a_send(), what="the alert to end")
+
+
+@pytest.mark.parametrize("order", [None, ("revoke", "ann"), ("failures", 2)])
+def test_a_helper_whose_whole_folder_hangs_drains(make_site, connect, order):
+    site = make_site(6 if order else 4)
     run = Noise(connect(site.file), 2, 64)
     run.save(0)
     victim = site.ledger_members("jet")[0]
     victim.shim.set(Call.ANY_FILE, f"{victim.dir}/", **HANGS)
+    if order:
+        site.run(*order)
     site.drain([victim])
     run.save(0, [1])
     published(site, "jet", 0)

@@ -103,22 +103,23 @@ class Helper::Parts {
     for (const auto& [event, count] : node_.counters()) report.counters.emplace(event, count);
     const Credit& credit = intake_.credit();
     const Exposed exposure = depot_.exposure();
-    report.gauges = {{"pieces_waiting", credit.waiting()},
-                     {"busy_seconds", to_seconds(credit.busy_time())},
-                     {"staged_bytes", depot_.held_bytes()},
-                     {"exposed_bytes", exposure.bytes},
-                     {"exposed_seconds", to_seconds(now - std::min(now, exposure.since))},
-                     {"records_bear", depot_.bears()},
-                     {"blocks_missing", search_.missing()},
-                     {"blocks_sought", search_.sought()},
-                     {"blocks_unchecked", search_.unchecked()},
-                     {"cached_bytes", depot_.cached_bytes()},
-                     {"staging_full", depot_.full()},
-                     {"store_failing", depot_.store_failing()},
-                     {"store_full", depot_.store_full()},
-                     {"ledgers", members_.size()},
-                     {"watches_etcd", feed_.watches_etcd()},
-                     {"disk_failing", depot_.disk_failing() || members_.disk_failing()}};
+    report.gauges = {
+        {"pieces_waiting", credit.waiting()},
+        {"busy_seconds", to_seconds(credit.busy_time())},
+        {"staged_bytes", depot_.held_bytes()},
+        {"exposed_bytes", exposure.bytes},
+        {"exposed_seconds", to_seconds(now - std::min(now, exposure.since))},
+        {"records_bear", depot_.bears()},
+        {"blocks_missing", search_.missing()},
+        {"blocks_sought", search_.sought()},
+        {"blocks_unchecked", search_.unchecked()},
+        {"cached_bytes", depot_.cached_bytes()},
+        {"staging_full", depot_.full()},
+        {"store_failing", depot_.store_failing()},
+        {"store_full", depot_.store_full()},
+        {"ledgers", members_.size()},
+        {"watches_etcd", feed_.watches_etcd()},
+        {"disk_failing", depot_.disk_failing() || depot_.disk_refuses_writes() || members_.disk_failing()}};
     return report;
   }
 

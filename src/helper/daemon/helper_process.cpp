@@ -8,7 +8,6 @@
 
 #include <csignal>
 #include <cstdlib>
-#include <future>
 
 #include "common/async/task.hpp"
 #include "common/base/machine.hpp"
@@ -16,6 +15,7 @@
 #include "common/net/event_loop.hpp"
 #include "helper/daemon/addresses.hpp"
 #include "helper/daemon/append_desk.hpp"
+#include "helper/daemon/folder_writes.hpp"
 #include "helper/daemon/late_store.hpp"
 #include "helper/daemon/owner_desk.hpp"
 #include "helper/daemon/restart.hpp"
@@ -135,9 +135,10 @@ Task<> show_headway(const HelperEnv& env, const Helper& helper, std::string dir)
   }
 }
 
-Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& store, const HelperEnv& env) {
+Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& store, const HelperEnv& env,
+               FolderWrites& writes) {
   Helper helper(config, env);
-  Revocations revocations(helper.node(), env.network, store, config.dir);
+  Revocations revocations(helper.node(), env.network, store, config.dir, writes);
   OwnerDesk owner_desk(helper.node());
   AppendDesk append_desk(helper.node());
   upkeep::Dean dean(helper.node());
@@ -147,11 +148,10 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   Scope retrial;
   retrial.spawn(retry_refused_steps(helper.node()));
   bool leaving = false;
-  std::future<void> announced;  // Off the loop, since a hung disk may be why it is drained.
   Scope scope;
   const auto drain = [&] {
     if (std::exchange(leaving, true)) return;
-    announced = std::async(announce_phase, config.dir, HelperPhase::kDraining);
+    writes.begin([dir = config.dir] { announce_phase(dir, HelperPhase::kDraining); });
     helper.drain([&] { loop.stop(); });
     scope.spawn(show_headway(env, helper, config.dir));
   };
@@ -165,7 +165,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   // Nothing here is needed any more, so a thread that hangs on the disk or in the store is not waited for.
   std::signal(SIGALRM, [](int /*signal*/) { std::_Exit(0); });
   alarm(10);
-  if (announced.valid()) announced.wait();
+  writes.wait();
   announce_phase(config.dir, HelperPhase::kDrained);
   spdlog::info("drained; {} may be deleted", config.dir);
   alarm(2);
@@ -188,10 +188,12 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   if (Result<> taken = take_identity(config); !taken) return taken;
   if (Result<> own = remember_pool(config.dir, pool); !own) return own;
   config.failures = std::max(FailureSetting{.failures = pool.failures}, remembered_failures(config.dir));
-  // On the loop's thread, so that changes are written in order. A pool sees very few.
-  config.on_failures = [dir = config.dir](FailureSetting setting) {
+  FolderWrites writes;
+  config.on_failures = [&writes, dir = config.dir](FailureSetting setting) {
     spdlog::info("the pool is set to bear {} failures", setting.failures);
-    if (const Result<> kept = remember_failures(dir, setting); !kept) spdlog::warn(kept.error().message);
+    writes.make([dir, setting] {
+      if (const Result<> kept = remember_failures(dir, setting); !kept) spdlog::warn(kept.error().message);
+    });
   };
 
   LateStore store(pool, config.dir);
@@ -221,7 +223,7 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   for (size_t lane = 0; lane < kLanes; ++lane)
     workers->run(
         static_cast<Lane>(lane), [] {}, [] {});
-  return serve(*loop, config, store, {*loop, **network, *kv, *workers, store, **records, **votes});
+  return serve(*loop, config, store, {*loop, **network, *kv, *workers, store, **records, **votes}, writes);
 }
 
 }  // namespace tp

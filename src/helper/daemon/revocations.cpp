@@ -11,8 +11,13 @@
 namespace tp {
 
 Revocations::Revocations(Node& node, Network& network, const LateStore& store,
-                         const std::filesystem::path& folder)
-    : node_(node), network_(network), store_(store), file_(folder / "revoked"), changed_(node.loop) {
+                         const std::filesystem::path& folder, FolderWrites& writes)
+    : node_(node),
+      network_(network),
+      store_(store),
+      file_(folder / "revoked"),
+      writes_(writes),
+      changed_(node.loop) {
   std::ifstream file(file_);
   for (std::string token; file >> token;) known_.insert(token);
   network_.revoke(known_);
@@ -29,15 +34,15 @@ Revocations::Revocations(Node& node, Network& network, const LateStore& store,
   scope_.spawn(keep_in_etcd());
 }
 
-// It writes on the loop's thread, so that changes reach the file in order. A pool sees very few.
 void Revocations::learn(const TokenIds& tokens) {
   if (std::ranges::includes(known_, tokens)) return;
   known_.insert(tokens.begin(), tokens.end());
   network_.revoke(tokens);
   changed_.ring();
   spdlog::info("revoked tokens: {}", known_.size());
-  if (const Result<> kept = write_private_file(file_, fmt::format("{}\n", fmt::join(known_, "\n"))); !kept)
-    spdlog::warn("{}", kept.error().message);
+  writes_.make([file = file_, text = fmt::format("{}\n", fmt::join(known_, "\n"))] {
+    if (const Result<> kept = write_private_file(file, text); !kept) spdlog::warn("{}", kept.error().message);
+  });
 }
 
 Task<> Revocations::answer(RevokeTokens request, Caller caller) {

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "common/protocol/access.hpp"
+#include "helper/daemon/folder_writes.hpp"
 #include "helper/daemon/late_store.hpp"
 #include "helper/node/node.hpp"
 
@@ -13,7 +14,8 @@ namespace tp {
 class Revocations {
  public:
   // Make it before the loop runs, so that no link is accepted first.
-  Revocations(Node& node, Network& network, const LateStore& store, const std::filesystem::path& folder);
+  Revocations(Node& node, Network& network, const LateStore& store, const std::filesystem::path& folder,
+              FolderWrites& writes);
 
  private:
   void learn(const TokenIds& tokens);
@@ -26,6 +28,7 @@ class Revocations {
   Network& network_;
   const LateStore& store_;
   const std::filesystem::path file_;
+  FolderWrites& writes_;
   TokenIds known_;
   Bell changed_;
   Scope scope_;

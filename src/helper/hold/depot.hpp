@@ -55,6 +55,10 @@ class Depot {
   // How many further failures all that it holds would survive, up to the pool's setting.
   [[nodiscard]] uint32_t bears() const { return holdings_.recovered() ? repair_.bears() : 0; }
   [[nodiscard]] bool disk_failing() const { return disk_watch_.fails(); }
+  // Its last write failed, and not for want of space. What it holds may be sound.
+  [[nodiscard]] bool disk_refuses_writes() const {
+    return journal_.writes().has_last_failed && !holdings_.disk_full();
+  }
   // True if packs wait behind this step, and there is room for its blocks that others do not get.
   [[nodiscard]] bool takes_late(const StepName& step) const;
   [[nodiscard]] bool store_failing() const { return write_back_.store_failing(); }
@@ -87,6 +91,7 @@ class Depot {
   void on_take_stripe(const TakeStripe& request, const Caller& caller, const Buffer& payload);
 
   Node& node_;
+  WatchedJournal journal_;
   Holdings holdings_;
   Stripes stripes_;
   DiskWatch disk_watch_;

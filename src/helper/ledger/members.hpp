@@ -92,7 +92,7 @@ class Members {
   void notify(const RunId& run) const;
 
   Node& node_;
-  Journal& journal_;
+  WatchedJournal journal_;
   std::set<std::pair<RunId, ConfigId>> doubted_;
   Instant started_ = node_.loop.now();
   bool recovered_ = false;

@@ -1,0 +1,17 @@
+# A disk that read, but took no write, went unnoticed
+
+**Found by** the testers of the core and of the operator's tools. Release 0.3.0 has it too.
+
+**How it showed.** A ledger's member whose syncs hung stayed a member, so a plain restart of another stopped the run. No repair began for what it held. A disk that had become read-only raised no alert either.
+Each time, `status` said that the pool was healthy and bore one failure.
+
+**Cause.** The watch on a disk only read from it.
+
+**Fix.** It also sees every write.
+
+- If none ends for 5 s, and a further second for each 8 MiB that waits, the disk counts as hung, just as if a read did.
+- If the last write of a block failed, and not for want of space, the disk is an alert and does not count in what the pool bears. Its partners still count on what it can read. A member whose write fails already left its ledger.
+
+**Cost.** In a pool with no load, the alert outlasts the disk's repair until the next block. A trial write would leave an entry that the next start could find.
+
+**Tests.** `test_a_member_whose_syncs_hang_is_replaced` and `test_a_disk_that_takes_no_write_is_an_alert_until_it_takes_one`.
