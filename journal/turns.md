@@ -12,7 +12,7 @@ as no claim is heard. Nothing but the work's own progress puts that off. All fou
 | A holder's flush | A write fails, its records do not load, or no write ends in 5 s | The other holders |
 | The assembler of a step | It has failed at that step, or after 8 s | The ledger's other members |
 | The dean | A look at the notes fails or takes 5 s, or a visit gets no answer | Its deputies, who ask each second |
-| A share of a window | It fails, is silent for 5 s, or one call to the store takes 60 s | The other helpers, for the rest of the window |
+| A share of a window | It fails, is silent for 5 s, or one call to the store takes 5 s, and twice as long after each such helper | The other helpers, for the rest of the window |
 
 **Options that lost.** None of these was built.
 

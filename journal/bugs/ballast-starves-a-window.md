@@ -6,7 +6,10 @@
 
 **Cause.** Only packs and control files took the ballast's room.
 
-**Not fixed.** Letting a window's file drop the ballast was tried and undone. A tester showed that a window which does not fit then fills that room with files that are never published, and shuts out another run's next step.
-A fix must know that no run of any pool awaits that room, or remove a failed window's files.
+**Tried first.** Letting any window's file drop the ballast was undone: a window which did not fit [shut out another run's next step](window-took-the-next-steps-room.md).
 
-**Test.** `test_a_window_takes_the_room_of_the_ballast` is expected to fail.
+**Fix.** Ballast is owed only to runs that have stored something ahead of their next step. A window's file that finds no space looks at the unfinished runs of all pools, and drops the ballast if none has. The store is then as if it had never had any.
+
+**Test.** `test_a_window_takes_the_room_of_the_ballast_unless_a_run_relies_on_it`.
+
+**Cost.** While there is ballast, such a write makes some ten requests for each unfinished run.

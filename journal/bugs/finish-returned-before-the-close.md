@@ -9,3 +9,8 @@
 **Test.** `test_a_run_can_be_renamed_as_soon_as_it_is_finished` in `tests/cli/test_reused_names.py`, and `test_finish_waits_for_a_slow_close`.
 
 **Cost.** `finish` takes as long as the closing does.
+
+**Then** a close that took over 10 s was still left in silence, since closing shows no headway. So was any close, if the helper's look at the store failed or took over a second.
+The writer now waits for a close for all of its 60 s, and says so if it leaves first. That is the case of 13 s in `test_finish_waits_for_a_slow_close`.
+
+**What is left.** `finish` still returns before the close if publishing stands still, as it does if a slower rank has blocks to send. It may wait for no other rank, so it can never mean that the run is closed. Waiting without limit would hold a job's machines for as long as the store is down, with all its data saved.

@@ -8,7 +8,12 @@
 **Cause.** `bad_alloc` is caught only in jobs that return a `Result`. The logs show three other ends: the codec's invariant "out of memory for the codec" aborts,
 an uncaught `bad_alloc` on a thread terminates, and one on the event loop exits with 1.
 
-**Tried.** With `bad_alloc` thrown in place of the codec's invariants, three of four helpers still ended with status 1 at 40 MB, and none at 100 or 200 MB (one run each). That change was not kept.
-A fix needs the event loop to bear a failure of any allocation, or the caches and intake to be sized by the limit.
+**Tried first.** With `bad_alloc` thrown in place of the codec's invariants, three of four helpers still ended at 40 MB. The event loop cannot bear the failure of just any allocation.
 
-**Not fixed.** `test_helpers_outlast_a_burst_under_a_limit_on_memory` is expected to fail.
+**Fix.** A helper keeps 48 MiB in reserve, untouched, and `new` frees a part of it before it fails. Jobs that return a `Result`, and the encoding of a piece, get the failure instead.
+A piece is taken only if the reserve is whole, and 32 MiB and three times the bytes on their way can be allocated too. That is found by trying, since either limit may change and the heap has free memory that no figure shows. Otherwise the answer is BUSY, and the helper stores what it holds.
+Both limits count whole stacks, so threads get 2 MiB and not 8, and a lane gets a second thread only while 256 MiB are free.
+
+**Test.** `tests/faults/test_memory_limit.py`.
+
+**Cost.** Two `getrlimit` calls for a piece, and under a limit a mapping that is undone at once. A helper with under 56 MiB to spare takes no block of 8 MiB.

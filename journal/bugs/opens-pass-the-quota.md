@@ -9,7 +9,9 @@ the user was still over the quota.
 
 **Fix.** A new run's declaration is charged to the quota. Once that is reached, the open waits, unless the declaration has at most 16 KiB and the user's runs without a step take under 1 MiB. Refusing every open would end jobs that now wait for a deletion. What `rm --all` leaves of a run no longer counts.
 
-**Still open.** So a user who opens, closes and deletes runs in a loop leaves a declaration each time that no quota counts. Shortening it at `rm` was considered and dropped: in a bucket, a late write of that file could land on a new run of the same name.
+A user who opened, closed and deleted runs in a loop then left up to 4 MiB each time. So in one folder, `rm --all` replaces a declaration's long attributes with their digest (`test_deleted_runs_leave_no_more_than_the_quota`).
+
+**Still open** in a bucket or shards, where a late write of that file could land on a new run of the same name. The rest of a declaration stays in any store, and so do a living run's digests and receipts. A resend cannot be answered without its digest, so counting those would stop every run with `keep_last` in the end.
 
 **Test.** `test_opening_runs_does_not_pass_a_quota` in `tests/usage/test_quota_edges.py`.
 

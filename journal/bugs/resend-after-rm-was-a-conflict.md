@@ -8,7 +8,14 @@
 
 **Test.** `test_a_seat_is_found_after_its_steps_are_deleted`, which had expected the conflict. It still does for a step whose digests are missing.
 
-**Cost.** `rm --before` reads each step's manifest, and writes a file for it. A full store goes without.
+**Cost.** `rm --before` reads each step's manifest, and writes a file for it.
 
-**Still open,** found by the tester of the record. In a full store the first write of the digests fails, and the steps' files are deleted to make room. The second try needs the index that has gone with them.
-So a restarted job that sends those steps again gets a false conflict. Deleting the packs first and the index last should mend it. It has no test.
+## In a full store
+
+**Found** by the tester of the record. The first write of the digests failed, and the steps' files were deleted to make room. The second try needed the index that had gone with them. If the empty tombstones did fit, there was no second try.
+
+**Fix.** The packs go first. A step keeps its manifest and its index, which answer a resend, until its digests are written.
+
+**Test.** `test_steps_that_were_deleted_from_a_full_store_are_saved_when_sent_again`.
+
+**Cost.** While the store takes no write, the indexes stay until the next deletion.

@@ -8,4 +8,4 @@
 
 **Fix.** That fix was undone.
 
-**Test.** None of its own. `test_a_window_takes_the_room_of_the_ballast` is expected to fail again.
+**Test.** `test_a_window_takes_the_room_of_the_ballast_unless_a_run_relies_on_it`.

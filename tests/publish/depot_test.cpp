@@ -318,5 +318,31 @@ TEST_F(Holding, ALedgerThatCatchesUpWithTheStoreRemovesThePacksThatTheLastManife
   EXPECT_EQ(packs(), named);
 }
 
+TEST_F(Holding, AStoreThatHasBeenFullGetsNoSecondPackOfABlockThatComesAgain) {
+  std::optional<sim::Undo> full(world.files.full.impose());
+  stage(0, 1);
+  world.scheduler.run_for(kLongestWait + 1s);
+  full.reset();
+  world.scheduler.run_for(2s);
+  ASSERT_THAT(packs(), ElementsAre(1));
+  stage(0, 1);
+  flush();
+  EXPECT_THAT(packs(), ElementsAre(1));
+  EXPECT_EQ(first.depot.held_bytes() + second.depot.held_bytes(), 0);
+}
+
+TEST_F(Holding, AFullStoreIsForgottenOnceOthersHaveStoredWhatWaited) {
+  std::optional<sim::Undo> full(world.files.full.impose());
+  stage(0, 1);
+  world.scheduler.run_for(kLongestWait + 1s);
+  ASSERT_TRUE(first.depot.store_full());
+  full.reset();
+  writer.pack("another.pack", {writer.record(0, 0, 1)});
+  world.scheduler.run_for(2s);
+  stage(1, 2);
+  EXPECT_FALSE(first.depot.store_failing());
+  EXPECT_FALSE(first.depot.store_is_down());
+}
+
 }  // namespace
 }  // namespace tp::testing

@@ -60,10 +60,12 @@ void StoreRoom::note_no_space() {
   lacked_room_ = node_.loop.now();
 }
 
+bool StoreRoom::has_lately_lacked_room() const { return node_.loop.now() < lacked_room_ + kWaryFor; }
+
 // True if a write has lately found no space, or the store is nearly full and a pack from each helper would
 // fill it.
 Task<bool> StoreRoom::room_is_scarce() {
-  if (node_.loop.now() < lacked_room_ + kWaryFor) co_return true;
+  if (has_lately_lacked_room()) co_return true;
   if (node_.loop.now() < ample_until_) co_return false;
   const std::optional<StoreSpace> space = co_await node_.in_store(Lane::kBulk, &Store::space);
   if (!space && node_.loop.now() < lacked_room_ + kUnseenRoomIsScarceFor) co_return true;

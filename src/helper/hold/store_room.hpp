@@ -23,6 +23,7 @@ class StoreRoom {
   }
   // The store may be short of room.
   [[nodiscard]] bool is_wary() const { return node_.loop.now() < wary_until_; }
+  [[nodiscard]] bool has_lately_lacked_room() const;
   // Packs of later steps have waited for this one.
   [[nodiscard]] bool is_late(const StepName& step) const {
     const auto gap = gaps_.find(step.run);

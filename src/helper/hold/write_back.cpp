@@ -16,7 +16,6 @@ constexpr int kWriters = 4;  // While some read records back, the others write.
 // A small pack takes the time of its requests, and little memory. So more may be on their way.
 constexpr int kWritersOfSmallPacks = 12;
 constexpr uint64_t kSmallPackBytes = uint64_t{512} << 10;
-constexpr size_t kMostWatchedForRepeats = 16384;
 constexpr Duration kIntakePoll = 20ms;
 constexpr Duration kMayBePublished = 5s;  // The step of a record of this age.
 constexpr Duration kRewritePause = 500ms;
@@ -47,6 +46,16 @@ Result<> put_pack(Store& store, const StepName& step, const std::string& name,
   const ContentsCheck again(pack, is_intact);
   const Result<> written = put_step_file_leaving(store, step, name, pack, leaves_free);
   return intact ? written : intact;
+}
+
+// In a large pool, all helpers must not read all packs.
+Result<std::set<RecordVersion>> find_repeats(Store& store, const StepName& step,
+                                             const std::set<RecordVersion>& records, Incarnation self) {
+  constexpr size_t kMostPacksRead = 64;
+  return store.list(layout::step_folder(step.run, step.step))
+      .and_then([&](const std::vector<StoreEntry>& files) {
+        return find_safe(store, step, records, files.size() > kMostPacksRead ? prefix_of(self) : "");
+      });
 }
 
 }  // namespace
@@ -167,17 +176,13 @@ bool WriteBack::is_stuck() const {
   return store_error_ || store_full() || (writes_ > 0 && now >= last_move_ + kFlushLimit);
 }
 
-// While other helpers are full, a block that this one has taken is busy all the same, and comes again and
-// again. A pack for each try would fill the store with one step.
+// While helpers are full, a block that finds room on only one is busy, and is left there. So is each further
+// try, on another. A pack of each would fill the store with one step.
 Task<> WriteBack::release_repeats(StepName step, std::vector<HeldRef> mine) {
-  std::set<RecordVersion> repeats;
-  for (const HeldRef& held : mine) {
-    if (written_in_a_hurry_.contains({step, held->version})) repeats.insert(held->version);
-  }
-  if (repeats.empty()) co_return;
-  const std::string own = prefix_of(node_.self.incarnation);
+  std::set<RecordVersion> versions;
+  for (const HeldRef& held : mine) versions.insert(held->version);
   const Result<std::set<RecordVersion>> safe =
-      co_await node_.in_store(Lane::kBulk, find_safe, step, repeats, own);
+      co_await node_.in_store(Lane::kBulk, find_repeats, step, versions, node_.self.incarnation);
   std::erase_if(
       mine, [&](const HeldRef& held) { return !safe || is_gone(held) || !safe->contains(held->version); });
   release(step, mine);
@@ -190,7 +195,7 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   requeue(step, pending);
   if (mine.empty()) co_return;
   if (writes_++ == 0) last_move_ = node_.loop.now();
-  co_await release_repeats(step, mine);
+  if (room_.has_lately_lacked_room()) co_await release_repeats(step, mine);
   if (std::ranges::all_of(mine, is_gone)) {
     --writes_;
     written_.notify();
@@ -326,10 +331,6 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   if (!written) co_return written;
   node_.count("packs_written");
   node_.count("pack_bytes_written", bytes);
-  if (written_in_a_hurry_.size() > kMostWatchedForRepeats) written_in_a_hurry_.clear();
-  if (holdings_.crowded() || room_.is_wary()) {
-    for (const HeldRef& held : pack.held) written_in_a_hurry_.emplace(step, held->version);
-  }
   release(step, pack.held);
   co_return written;
 }

@@ -85,7 +85,6 @@ class WriteBack {
   std::optional<Error> store_error_;  // Of the last write.
   int writes_ = 0;                    // In progress.
   int puts_ = 0;                      // Those of them that have got as far as the store.
-  std::set<std::pair<StepName, RecordVersion>> written_in_a_hurry_;  // Some of the latest.
   uint64_t failures_ = 0;
   uint64_t last_name_ = 0;
   Instant last_move_;  // When a write last ended, or began with none in progress.

@@ -1,0 +1,11 @@
+# Attributes that piled up, and many texts, exhausted helpers
+
+**Found** by a tester, as leads: 1.4 GB for a run with a new attribute of 4 MB in each step, and 924 MB for a step of 200 texts of 4 MiB.
+
+**Cause.** For each step the assembler had all of the run's attributes in memory several times over, and merged them into ever larger files. It kept all of a step's texts until it wrote the index.
+
+**Fix.** It reads one file of attributes at a time, and keeps only those that it needs. It merges at most 16 MiB, and compares with the newest 64 MiB. The texts of each [range of names](wide-steps-exhausted-helpers.md) but the last go to a file of their own.
+
+**Test.** `WholeStepFiles.AttributesThatPileUpAreNotMergedWithoutLimit` and `test_a_step_of_many_long_texts`.
+
+**Cost.** A window has all of its run's attributes, so with over 32 MiB of those it waits, and `status` says why. Its snapshots stay. No format changes.
