@@ -32,6 +32,7 @@ With one failure borne, 200 seeds passed, also those with the outage. So the sta
 With two failures, 7 of 200 seeds stuck, in stores of two to four steps for each run. In the traces that were read, the lane worked and the store was full of unpublished packs. One had filled with the steps just after the next, which needed no ballast.
 So while room is scarce, every later step now needs it, and each run adds its own. That ended the seeds in which no step was published, but 7 still stuck later (`simulate --full-store --failures 2 --seeds 200`).
 Ballast follows what lies ahead, and the next steps of three runs, with the copies that retries leave, probably need more than that.
+It was [those copies](bugs/busy-blocks-filled-the-store.md). Without them no seed of 400 sticks. One still fails the plot's check, since published steps fill its quota, and its user deletes none.
 
 With one failure, 2 of 800 seeds stuck later on. In the one that was read, room no longer counted as scarce, and the later packs of moving runs filled a store that cannot tell its space. Such a store now stays scarce for an hour.
 One that fills in that way for the first time can still stick.

@@ -36,6 +36,34 @@ def test_plugins_that_hang_do_not_delay_a_run_that_uses_none(make_pool, connect,
         wait_until(lambda: steps_of(pool, name), 4, "a step with a sound plug-in")
 
 
+def test_a_wide_step_s_hung_plugin_holds_up_no_other_wide_step(make_pool, tmp_path):
+    plugins = [f"faulty{number}" for number in range(16)]  # They hang for 10 s each.
+    for name in plugins:
+        shutil.copy(BUILD / "test_plugins/faulty.so", tmp_path / f"{name}.so")
+    pool = make_pool(2, "--plugin-dir", tmp_path)
+    client = tidepool.connect(pool.file)
+
+    def save(sim, **options):
+        with sim.step(0) as step:
+            step.put("hang in map", np.ones(2), **options)
+            for number in range(6):
+                step.put(f"text{number}", "x" * 4_000_000)
+        sim.flush(60)
+
+    by_assembler = {}
+    for name in (f"hung{number}" for number in range(40) if len(by_assembler) < 2):
+        sim = client.open(name, writer=0, writers=1)
+        by_assembler[pool.ledger(name)[0]] = sim
+    try:
+        for sim in by_assembler.values():
+            save(sim, plugins=plugins)
+        for name in "first", "second":  # The first might overtake them.
+            save(client.open(name, writer=0, writers=1))
+            wait_until(lambda: steps_of(pool, name), 60, "a wide step with no plug-in")
+    finally:
+        client.close(timeout=0)
+
+
 @pytest.mark.parametrize("grows", [0, 1], ids=["nodes", "edges"])
 def test_a_heap_of_nodal_boxes_without_cells_is_refused_as_an_overlap(make_pool, connect, grows):
     pool = make_pool()

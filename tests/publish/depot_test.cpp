@@ -334,12 +334,13 @@ TEST_F(Holding, AStoreThatHasBeenFullGetsNoSecondPackOfABlockThatComesAgain) {
 TEST_F(Holding, AFullStoreIsForgottenOnceOthersHaveStoredWhatWaited) {
   std::optional<sim::Undo> full(world.files.full.impose());
   stage(0, 1);
-  world.scheduler.run_for(kLongestWait + 1s);
+  world.scheduler.run_for(kLongestWait + 1250ms);  // Between two tries.
   ASSERT_TRUE(first.depot.store_full());
   full.reset();
   writer.pack("another.pack", {writer.record(0, 0, 1)});
   world.scheduler.run_for(2s);
   stage(1, 2);
+  EXPECT_THAT(packs(), ElementsAre(1));
   EXPECT_FALSE(first.depot.store_failing());
   EXPECT_FALSE(first.depot.store_is_down());
 }

@@ -23,6 +23,10 @@ constexpr uint64_t kAssemblyBytesOfAWriter = uint64_t{256} << 10;  // With two t
 // A wider step is drafted a range of fields at a time, in about twice this.
 constexpr uint64_t kMostBytesOfNarrowDrafts = uint64_t{192} << 20;
 constexpr size_t kWideDraftsAtOnce = 1;
+// Of those that are made, and wait for their analyses or the store. Past it, only that owner's next ones
+// wait.
+constexpr uint64_t kMostBytesOfAnOwnersWideDrafts = uint64_t{192} << 20;
+constexpr Duration kWideDraftPoll = 100ms;
 constexpr uint32_t kMostAnalysisTries = 4;
 constexpr Duration kSlow = 1s;
 constexpr size_t kMostAtFault = 4096;  // The list goes into every poll of the ledger, and into etcd.
@@ -50,6 +54,12 @@ uint64_t guess_memory(const Declaration& declaration, size_t blocks) {
   return std::max(
       kLeastBytesOfAStep,
       blocks * (declaration.writers > 0 ? kAssemblyBytesOfAWriter : components * kAssemblyBytesOfABlock));
+}
+
+// For as long as the result lasts.
+std::shared_ptr<void> count_towards(const std::shared_ptr<uint64_t>& used, uint64_t bytes) {
+  *used += bytes;
+  return {used.get(), [used, bytes](void* /*room*/) { *used -= bytes; }};
 }
 
 StepProblem problem_of(std::string message, std::vector<Slot> at_fault, bool permanent = false) {
@@ -102,8 +112,8 @@ std::shared_ptr<void> Assembler::room_ahead(const Declaration& declaration, size
 }
 
 // Only a run's oldest step waits for memory, so none that has a permit waits for a step that needs one.
-Task<Assembler::Allowance> Assembler::allow_draft(uint64_t bytes, uint64_t guessed, StepIndex step,
-                                                  Procession& procession) {
+Task<Assembler::Allowance> Assembler::allow_draft(uint64_t bytes, uint64_t guessed, std::string owner,
+                                                  StepIndex step, Procession& procession) {
   Allowance allowance;
   if (bytes <= kLeastBytesOfAStep) co_return allowance;
   if (procession.next_at(Procession::Gate::kVisible) < step)
@@ -114,14 +124,22 @@ Task<Assembler::Allowance> Assembler::allow_draft(uint64_t bytes, uint64_t guess
   Semaphore& queue = is_wide ? wide_drafts_ : draft_bytes_;
   const size_t weight =
       is_wide ? 1 : std::min(bytes, kMostBytesOfNarrowDrafts / 2);  // Never all for one run.
-  if (is_oldest) allowance.permit = co_await queue.take(weight);
+  while (is_oldest && procession.has(step)) {
+    allowance.permit = co_await queue.take(weight);
+    if (!is_wide || *wide_bytes_of(owner) < kMostBytesOfAnOwnersWideDrafts) break;
+    allowance.permit.reset();
+    co_await sleep(node_.loop, kWideDraftPoll);
+  }
   co_return allowance;
 }
 
 std::shared_ptr<void> Assembler::take_room(uint64_t bytes) {
   if (*bytes_ahead_ + bytes > kMostBytesAhead) return nullptr;
-  *bytes_ahead_ += bytes;
-  return {bytes_ahead_.get(), [used = bytes_ahead_, bytes](void* /*room*/) { *used -= bytes; }};
+  return count_towards(bytes_ahead_, bytes);
+}
+
+std::shared_ptr<uint64_t> Assembler::wide_bytes_of(const std::string& owner) {
+  return wide_bytes_.try_emplace(owner, std::make_shared<uint64_t>()).first->second;
 }
 
 Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::vector<Vote> votes,
@@ -196,14 +214,15 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   node_.count("blocks_flushed_at_publication", collection->asked_for);
   const size_t asked_for = collection->asked_for;
   const uint64_t bytes = declaration.writers > 0 ? memory_to_draft(collection->records) : 0;
-  Allowance allowance =
-      co_await allow_draft(bytes, guess_memory(declaration, votes.size()), step.step, *procession);
+  Allowance allowance = co_await allow_draft(bytes, guess_memory(declaration, votes.size()), run->owner,
+                                             step.step, *procession);
   if (!procession->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
   const std::shared_ptr<Trial> trial = begin_trial(node_, step, bytes_ahead_);
   Result<StepDraft> draft = co_await draft_of(node_, run, step.step, std::move(*collection), trial);
-  // A narrow draft is small once it is made, and its analyses must not hold up other runs.
-  if (bytes <= kMostBytesOfNarrowDrafts) allowance.permit.reset();
+  allowance.permit.reset();  // Its analyses must not hold up other runs.
   if (!draft) co_return fail(draft.error());
+  if (bytes > kMostBytesOfNarrowDrafts)
+    allowance.room = count_towards(wide_bytes_of(run->owner), draft->index.memory);
   auto& [manifest, remark, fault, index] = *draft;
   if (fault) {
     node_.count("step_badly_tiled");

@@ -48,7 +48,9 @@ class Assembler {
   };
 
   [[nodiscard]] std::shared_ptr<void> take_room(uint64_t bytes);
-  Task<Allowance> allow_draft(uint64_t bytes, uint64_t guessed, StepIndex step, Procession& procession);
+  std::shared_ptr<uint64_t> wide_bytes_of(const std::string& owner);
+  Task<Allowance> allow_draft(uint64_t bytes, uint64_t guessed, std::string owner, StepIndex step,
+                              Procession& procession);
   Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes,
                                     ProcessionRef procession, StageTimes& times);
   Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes,
@@ -61,6 +63,7 @@ class Assembler {
   ManifestWriter writer_;
   Semaphore wide_drafts_;  // These two are for steps that are their runs' oldest.
   Semaphore draft_bytes_;
+  std::map<std::string, std::shared_ptr<uint64_t>> wide_bytes_;  // Of drafts that are made, by owner.
   std::map<StepName, uint32_t> failed_analyses_;
   std::set<RunId> interrupted_;  // Their last analyses took every attempt.
   std::shared_ptr<uint64_t> bytes_ahead_ = std::make_shared<uint64_t>();

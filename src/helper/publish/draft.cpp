@@ -252,6 +252,7 @@ Result<StepDraft> draft_whole_step(const Declaration& declaration, StepIndex ste
     if (const Result<> added = drafter.add(sum, put_values); !added) return fail(added.error());
   }
   if (draft.fault) return draft;
+  draft.index.memory = drafter.memory();
   return list_for_analyses(draft).map([&] { return std::move(draft); });
 }
 

@@ -15,6 +15,7 @@ struct IndexDraft {
   RepeatedAttributes repeated;       // Those of them whose values are yet to be found.
   std::vector<decltype(FieldTotal::marks)> marks;  // For each field.
   std::vector<Digest> endings;
+  uint64_t memory = 0;  // About what it takes.
 };
 
 struct StepDraft {
