@@ -6,4 +6,7 @@
 
 **Fix.** Both keep the step with the wait. A helper that is paused in a commit also leaves its own pause out, since the rank has most likely been answered by another.
 
-**Tests.** `Health.ALateBlocksWaitIsNotTheNewestSteps` and `Board.NoStallFallsBetweenTwoLooksAndEachIsChartedOnce`. The pause in a commit has no test. It cost nothing that was seen.
+**Tests.** `Health.ALateBlocksWaitIsNotTheNewestSteps` and `Board.NoStallFallsBetweenTwoLooksAndEachIsChartedOnce`. It cost nothing that was seen.
+
+The pause in a commit has no test. One was tried, which stopped each member for 3 s at the sync of its vote. It passed without the fix too, so it was not kept: such a commit is past its deadline, and reports no wait.
+Only a pause between the decision and the report shows the fault, and no system call marks that point.

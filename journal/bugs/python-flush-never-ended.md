@@ -6,6 +6,6 @@
 
 **Fix.** `tidepool_flush_marked` keeps the goal from one slice to the next. A put that has timed out keeps its place for 0.1 s.
 
-**Test.** `tests/writer/test_taken_puts.py::test_flush_waits_only_for_earlier_puts`, which fails on 598ee29. The place in the queue has no test of its own.
+**Test.** `tests/writer/test_taken_puts.py::test_flush_waits_only_for_earlier_puts`, which fails on 598ee29. `RoomClaims.APutThatHasTimedOutKeepsItsPlaceOnlyUntilItsNextSliceIsDue` is for the place in the queue.
 
 **Cost.** After a put has timed out, another thread's may wait up to half a second longer.

@@ -23,6 +23,6 @@ A run that has never left its pool has no snapshot. Its claim is then all that k
 **What failed.** At first the simulation's `.owner` stood in, which served those runs too. But in a run that was copied without it, a lost pack read as a deletion. And helpers had to take the owner from the declarations while it was absent, so one damaged declaration kept the name from being opened.
 `test_a_lost_pack_of_such_a_run_is_no_deletion` and `test_a_name_with_a_damaged_declaration_and_no_owner_takes_new_runs` fail with that design.
 
-An independent test of the commands saw `rm` fail after it had deleted everything, because others had taken the room before it could put the mark back. That is now left to the next `rm`, and has no test.
+An independent test of the commands saw `rm` fail after it had deleted everything, because others had taken the room before it could put the mark back. That is now left to the next `rm`: `Removal.LeavesAMarkThatFindsNoRoomToTheNext`.
 
 **Rejected.** A reserve to free: MinIO counts its quota late, so a bucket can be far over it. Removing manifests: a paused assembler could then publish the step again.

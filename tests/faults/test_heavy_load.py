@@ -11,7 +11,8 @@ from faults.rig.shim import Call
 from support.build import TIDEPOOL
 from support.processes import wait_until
 
-pytestmark = pytest.mark.whole_machine  # Each case sends a gigabyte. On a shared disk, no helper would be healthy.
+# Each case sends a gigabyte. On a shared disk, no helper would be healthy.
+pytestmark = pytest.mark.whole_machine
 
 RANKS, STEPS = 24, 5
 OUTCOMES = {"saved": SAVED, "busy": BUSY, "in_doubt": IN_DOUBT}

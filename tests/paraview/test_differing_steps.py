@@ -246,3 +246,14 @@ for reader in series, TidepoolReader(FileName=STORE, Simulation={simulation.name
     patch = shown(reader, 0).GetDataSet(1, 0)
     assert patch.GetBounds()[:4] == (-0.5, 0.5, 3.5, 5.5)
     assert list(arrays_in(patch.GetCellData())["u"]) == [0, 4, 1, 5, 2, 6, 3, 7]""")
+
+
+def test_a_node_that_two_fine_boxes_share_has_the_value_that_readers_get(simulation):
+    def fill(step):
+        step.put("u", np.zeros((5, 5)), nodal=True)
+        for x in 0, 4:
+            step.put("u", np.full((5, 5), float(x)), (0, x), (9, 9), level=1, nodal=True)
+
+    simulation.write([0], fill)
+    patch = read_series(exported(simulation))[0].GetDataSet(1, 0)
+    assert list(arrays_in(patch.GetCellData())["u"]) == [0, 0, 0, 0, 4] * 5

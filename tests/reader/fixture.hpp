@@ -49,12 +49,14 @@ class WatchedStore : public Store {
   std::atomic<uint64_t> entries_listed = 0;
   int64_t changes_left = INT64_MAX;
   bool full = false;
+  std::string full_for;  // One key.
   bool has_room_for_folders = true;
   std::set<std::string> unlisted;  // Names of files.
 
  private:
   Result<> allow_write(const std::string& key) {
-    const bool fits = !full && (has_room_for_folders || !inner_->list(folder_of(key)).value().empty());
+    const bool fits =
+        !full && key != full_for && (has_room_for_folders || !inner_->list(folder_of(key)).value().empty());
     return fits ? allow() : fail(Code::kNoSpace, "full");
   }
   Result<> allow() {

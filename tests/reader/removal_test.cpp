@@ -138,6 +138,21 @@ TEST_F(Removal, FreesAStoreThatTakesNoWriteWhereverItIsInterrupted) {
   }
 }
 
+TEST_F(Removal, LeavesAMarkThatFindsNoRoomToTheNext) {
+  small_run("r", 0, 3);
+  const tp::Run run = reader.run("sim", "r").value();
+  store->full = true;
+  ASSERT_TRUE(remove_steps(run, 1));
+  store->full = false;
+  store->full_for = layout::intact(run.id());
+  EXPECT_TRUE(remove_steps(run, 11));
+  EXPECT_THAT(*run.steps(), ElementsAre(20));
+  EXPECT_FALSE(store->read_all(layout::intact(run.id())));
+  store->full_for.clear();
+  EXPECT_TRUE(remove_steps(run, 11));
+  EXPECT_TRUE(store->read_all(layout::intact(run.id())));
+}
+
 TEST_F(Removal, ARunWithNoIntactMarkKeepsItsOtherStepsWholeInAFullStore) {
   RunWriter writer = small_run("0", 0, 2);
   writer.put(layout::declaration(writer.id()),

@@ -48,7 +48,8 @@ class S3Server:
         """Copies a folder's files into the bucket, and returns their location."""
         for file in filter(Path.is_file, folder.rglob("*")):
             key = urllib.parse.quote(f"{prefix}/{file.relative_to(folder)}")
-            self._request("s3", f"{BUCKET}/{key}", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--upload-file", file)
+            self._request("s3", f"{BUCKET}/{key}", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+                          "--upload-file", file)
         return self.location(prefix)
 
     def limited_to(self, statements):
@@ -63,7 +64,8 @@ class S3Server:
     def _request(self, service, path, *options):
         user = "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**self.variables)
         return run_program("curl", "-sS", "--fail-with-body", "--noproxy", "*", "--user", user,
-                           "--aws-sigv4", f"aws:amz:us-east-1:{service}", *options, f"{self.endpoint}/{path}").stdout
+                           "--aws-sigv4", f"aws:amz:us-east-1:{service}", *options,
+                           f"{self.endpoint}/{path}").stdout
 
     def start(self):
         """Also restarts a killed server, at the same address and with the same files."""

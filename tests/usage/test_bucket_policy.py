@@ -33,10 +33,12 @@ def test_a_reader_gets_only_their_own_simulations(make_pool, s3_server, words, o
     closed_windows(s3_server.location(), f"{own}.over2")
 
     patterns = [*patterns_after("Every reader | `s3:GetObject`"), *patterns_after(words)]
-    keys = [one.replace("overN", "over2").replace("NAME", own).replace("${aws:username}", "anna") for one in patterns]
+    keys = [one.replace("overN", "over2").replace("NAME", own).replace("${aws:username}", "anna")
+            for one in patterns]
+    bucket = f"arn:aws:s3:::{BUCKET}"
     reader = os.environ | s3_server.limited_to([
-        {"Effect": "Allow", "Action": "s3:ListBucket", "Resource": f"arn:aws:s3:::{BUCKET}"},
-        {"Effect": "Allow", "Action": "s3:GetObject", "Resource": [f"arn:aws:s3:::{BUCKET}/store/{key}" for key in keys]},
+        {"Effect": "Allow", "Action": "s3:ListBucket", "Resource": bucket},
+        {"Effect": "Allow", "Action": "s3:GetObject", "Resource": [f"{bucket}/store/{key}" for key in keys]},
     ])
     for name in own, f"{own}.over2":
         run_tidepool("show", s3_server.location(), name, env=reader)

@@ -25,7 +25,8 @@ def with_one_seed(file, port):
 
 def refuses(cluster, name, token):
     """Whether this one helper says that the token is revoked."""
-    return "has been revoked" in run_tidepool("status", with_one_seed(token, cluster.ports[name]), check=False).stderr
+    narrowed = with_one_seed(token, cluster.ports[name])
+    return "has been revoked" in run_tidepool("status", narrowed, check=False).stderr
 
 
 def await_refusals(cluster, token, names=SEEDS):

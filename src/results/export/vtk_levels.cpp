@@ -16,7 +16,8 @@ Corners corners_of(const Box& box) { return {box.first(), box.ends()}; }
 struct LevelField {
   const FieldResult* result;
   bool is_masked;
-  std::map<Corners, const StoredBlock*> blocks;
+  std::map<Corners, const StoredBlock*>
+      blocks;  // None if they share nodes, since a neighbour's value may count.
 
   // With only the blocks that meet a box of the grid. Otherwise each of a level's boxes would search all.
   [[nodiscard]] FieldResult within(const Box& box) const {
@@ -116,7 +117,9 @@ Result<Levels> levels_of(const Step& step, std::span<const VtkArray> arrays, con
     if (!results) return fail(results.error());
     for (const FieldResult* result : *results) {
       LevelField field{result, array.may_mask()};
-      for (const StoredBlock& block : result->blocks) field.blocks[corners_of(block.box)] = &block;
+      if (std::ranges::count(step.spec(*result).nodal, true) == 0) {
+        for (const StoredBlock& block : result->blocks) field.blocks[corners_of(block.box)] = &block;
+      }
       by_number[step.outline().entry(result->field).level].push_back(std::move(field));
     }
   }

@@ -18,10 +18,11 @@ class MachineWatch:
         self._thread.start()
 
     def __str__(self):
-        stalls = ", ".join(f"{late:.2f} s at {due:.2f}" for due, late in self._probes if late > NOTABLE_S) or "none"
+        stalls = ", ".join(f"{late:.2f} s at {due:.2f}" for due, late in self._probes if late > NOTABLE_S)
         slow = sum(late for _, late in self._probes if late > PERIOD_S)
         return (f"load average {os.getloadavg()[0]:.0f} on {len(os.sched_getaffinity(0))} cores; "
-                f"syncs of over {PERIOD_S} s took {slow:.1f} s in all; stalls of the machine or its disk: {stalls}")
+                f"syncs of over {PERIOD_S} s took {slow:.1f} s in all; "
+                f"stalls of the machine or its disk: {stalls or 'none'}")
 
     def close(self):
         self._stopping.set()
