@@ -40,7 +40,7 @@ def test_a_wide_step_s_hung_plugin_holds_up_no_other_wide_step(make_pool, tmp_pa
     plugins = [f"faulty{number}" for number in range(16)]  # They hang for 10 s each.
     for name in plugins:
         shutil.copy(BUILD / "test_plugins/faulty.so", tmp_path / f"{name}.so")
-    pool = make_pool(2, "--plugin-dir", tmp_path)
+    pool = make_pool(3, "--plugin-dir", tmp_path)
     client = tidepool.connect(pool.file)
 
     def save(sim, **options):
@@ -51,7 +51,7 @@ def test_a_wide_step_s_hung_plugin_holds_up_no_other_wide_step(make_pool, tmp_pa
         sim.flush(60)
 
     by_assembler = {}
-    for name in (f"hung{number}" for number in range(40) if len(by_assembler) < 2):
+    for name in (f"hung{number}" for number in range(40) if len(by_assembler) < 3):
         sim = client.open(name, writer=0, writers=1)
         by_assembler[pool.ledger(name)[0]] = sim
     try:
