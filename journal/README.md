@@ -99,6 +99,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Running out of space](running-out-of-space.md)
 - [Ballast for a full store](ballast-for-a-full-store.md)
 - [The next step always gets in](next-step-gets-in.md)
+- [Leads on quotas, upkeep and memory](leads-of-quotas-and-upkeep.md)
 
 ## Compression
 
