@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <charconv>
 #include <mutex>
 #include <utility>
 
@@ -71,6 +72,19 @@ std::string default_run(const tidepool::Pool& pool, const std::string& name) {
   return run;
 }
 
+// Of the newest run that has a step: 1 if it is `first_run`, 2 for the next name, and so on. Otherwise 0.
+int count_of_last_run(const tidepool::Pool& pool, const std::string& name, const std::string& first_run) {
+  const char* text = "";
+  tidepool::check(tidepool_engine_last_run(pool.handle(), name.c_str(), &text));
+  const std::string_view run = text;
+  if (run == first_run) return 1;
+  if (!run.starts_with(first_run + '.')) return 0;
+  uint16_t count = 0;
+  return std::from_chars(text + first_run.size() + 1, text + run.size(), count).ptr == text + run.size()
+             ? count
+             : 0;
+}
+
 void open_run(Output::History& history, const Settings& settings, const Opening& opening, bool appends) {
   constexpr int kMostPassedOver = 10'000;
   const std::string name = settings.simulation(opening.path);
@@ -82,7 +96,10 @@ void open_run(Output::History& history, const Settings& settings, const Opening&
   }
   const tidepool::Pool pool(settings.pool, {.open_timeout = settings.open_timeout_s});
   if (history.runs == 0) history.first_run = settings.run ? *settings.run : default_run(pool, name);
-  for (int count = history.runs + 1; count <= history.runs + kMostPassedOver; ++count) {
+  // A killed job has left its run open, and its ranks at different steps.
+  const bool may_follow_a_kill = history.runs == 0 && appends && settings.finishes && opening.ranks > 1;
+  const int taken = may_follow_a_kill ? count_of_last_run(pool, name, history.first_run) : history.runs;
+  for (int count = taken + 1; count <= taken + kMostPassedOver; ++count) {
     const std::string run = count == 1 ? history.first_run : fmt::format("{}.{}", history.first_run, count);
     const std::optional<tidepool::Simulation> simulation = join(pool,
                                                                 {.name = name,

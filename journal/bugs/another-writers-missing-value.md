@@ -6,6 +6,6 @@
 
 **Fix.** Each section records the mark that its writer knew, and the assembler holds it against the run's. A process keeps its marks from one connection to the next. If twins may be left, the manifest names the mark, and every reader replaces them. The other two cases cannot be mended: a rank never hears from its peers, and once it has rounded, a mark and its neighbour are the same bits. Such a step is published, and reported as a dispute. Masking all cells near the mark would hide data, and refusing the step would strand saved blocks.
 
-**Test.** `test_one_writers_missing_value_binds_the_others_and_outlasts_the_helpers` and `test_cells_that_were_rounded_without_the_missing_value_are_reported`.
+**Test.** `test_one_writers_missing_value_binds_the_others_and_outlasts_the_helpers` and `test_cells_that_were_rounded_without_the_missing_value_are_reported`. `test_data_is_not_rounded_onto_another_writers_missing_value` is expected to fail: its cell is saved before any writer has given the mark.
 
 **Cost.** An optional member of a section, of a sum's field and of a manifest's field. An assembler that takes a run over reads its attributes once. With `as_float32` or an error bound, a job whose writers do not all give the mark now gets an error, even if no cell was near it.

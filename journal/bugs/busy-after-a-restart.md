@@ -16,3 +16,4 @@ That argument does not hold for a pool that is only full. A rank now takes the c
 The test is `test_a_restart_at_the_quota_is_not_told_that_a_published_block_is_busy`.
 
 A saved block of an unpublished step can still get BUSY. Its vote alone must not give SAVED, since its copies may be lost, and sending it again is what repairs that. IN_DOUBT would be true, but would take a read of the ledger for each refusal.
+`test_nor_that_a_saved_block_of_an_unpublished_step_is` is expected to fail.

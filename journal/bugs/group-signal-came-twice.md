@@ -10,6 +10,9 @@ It holds its own in their order meanwhile. At first it left them pending, which 
 
 A tester of launches found that `scancel --signal` still reached a job twice if it had a group of its own, since the `cat` could not tell a signal for the group from one for each process. A second `cat` stands in its own group, and speaks for such a job.
 
+The same tester found two signals that were lost. One for only the command's children stayed pending in the `cat`, and cancelled the next, however much later. It is now forgotten after half a second.
+And Ctrl-C was ignored while `system` asked `ompi_info`, which `popen` does now. The tests are `test_a_signal_that_has_left_the_command_out_does_not_cancel_a_later_one` and `test_an_interrupt_before_the_job_starts_ends_the_command`.
+
 `pkill -f solver` picked both the job and `tidepool run -- solver`. The command now blanks the job's words in its own arguments.
 
 **Cost.** A signal that the job has not had reaches it half a second late. `ps` shows the job's words only on the job's own line.

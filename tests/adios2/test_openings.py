@@ -225,6 +225,49 @@ def test_and_they_follow_those_of_another_program(site, make_pool):
     expect(len(tidepool.results(site.pool.store).runs("f")) == 3, "the step went into a superseded run")
 
 
+def steps_after_kills(site, name, jobs, **parameters):
+    """Each job dies with its rank 0 a step ahead. In the next, rank 1 saves a step before rank 0 begins."""
+    site.use_pool(Run="case", **parameters)
+    for first in range(0, 2 * jobs, 2):
+        site.python(f"""
+import glob, os, subprocess, time
+from mpi4py import MPI
+world = MPI.COMM_WORLD
+adios = adios2.Adios("adios2.xml", world)
+file = adios2.Stream(adios.declare_io("output"), "{name}.bp", "a", world)
+def write(*numbers):
+    for number in numbers:
+        file.begin_step()
+        file.write("n", np.array([{first} + number]), [2], [world.rank], [1])
+        file.end_step()
+def is_published(number):
+    return len(glob.glob("{site.pool.store}/{name}/*/manifests/0*")) > {first} + number
+def lacks(number, writer):
+    status = subprocess.getoutput("{TIDEPOOL} status {site.pool.file} --simulation {name}")
+    return f"step {{{first} + number}}: 1 of 2 writers have ended it; missing writer {{writer}}" in status
+if world.rank == 1:
+    write(0)
+    while not (is_published(0) or lacks(0, 0)):
+        time.sleep(0.05)
+world.Barrier()
+write(*[(0, 1, 2), (1,)][world.rank])
+while not (is_published(1) and lacks(2, 1)):
+    time.sleep(0.05)
+world.Barrier()
+os._exit(0)""", ranks=2, check=False)
+    return [values.tolist() for values in values_in(site, name, 2 * jobs - 1)]
+
+
+def test_an_append_after_a_kill_keeps_its_ranks_in_step(site):
+    assert steps_after_kills(site, "killed", 3) == [[number] * 2 for number in range(6)]
+
+
+@open_bug("a run that was left open on purpose looks the same")
+def test_also_if_its_runs_are_left_open(site):
+    steps = steps_after_kills(site, "left", 2, Finish="false")
+    expect(steps == [[number] * 2 for number in range(4)], f"the steps are {steps}")
+
+
 def test_a_program_may_change_its_folder_respell_its_file_and_fork(site):
     (site.dir / "pool").symlink_to(site.pool.dir)
     site.use_pool(Pool="pool")

@@ -1,10 +1,13 @@
 """In whole steps, the attributes that say what values mean follow the rules of declared fields."""
 
+import contextlib
+
 import numpy as np
 import pytest
 import xarray
 
 import tidepool
+from open_bugs.expecting import expect, open_bug
 from support.writing import published
 
 MARKED = {"attributes": {"missing_value": -999.9}}
@@ -108,6 +111,14 @@ def test_cells_that_were_rounded_without_the_missing_value_are_reported(shared_p
             with other.step(number) as step:
                 step.put("t", np.ones(2), level=1, **option)
     published(shared_pool, name, number)
+
+
+@open_bug("a rank rounds its cells before any peer need have given the mark")
+def test_data_is_not_rounded_onto_another_writers_missing_value(shared_pool):
+    put_half(shared_pool, "rounded", 0, 0, [-1.00000001, 5], as_float32=True)
+    with contextlib.suppress(tidepool.InvalidBlock):
+        put_half(shared_pool, "rounded", 1, 0, [-1, 5], as_float32=True, attributes={"missing_value": -1})
+    expect(published(shared_pool, "rounded", 0)["t"][0] != -1, "the cell reads as a mark")
 
 
 def test_a_long_attribute_is_stored_once_however_often_it_is_given(shared_pool):

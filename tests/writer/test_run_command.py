@@ -234,15 +234,24 @@ def test_a_signal_to_the_process_group_reaches_the_job_once(sent, leaves):
         assert running.stdout.read() == "" and running.wait() == 0
 
 
+def children_of(pid):
+    """The job, and then the two processes that stand by."""
+    def all_three():
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        return len(children) == 3 and [int(child) for child in children]
+
+    return wait_until(all_three, what="the command's children")
+
+
 def heard_again(then, *arguments):
     """The signals after the first, if the command gets one and then those of its children that are chosen."""
     with subprocess.Popen([*judged(), sys.executable, "-c", LISTENER, *arguments], stdout=subprocess.PIPE,
                           text=True, start_new_session=True) as running:
         running.stdout.readline()
-        children = Path(f"/proc/{running.pid}/task/{running.pid}/children").read_text().split()
+        children = children_of(running.pid)
         running.send_signal(signal.SIGUSR1)
         time.sleep(0.02)
-        for pid in then(running.pid, [int(child) for child in children]):
+        for pid in then(running.pid, children):
             os.kill(pid, signal.SIGUSR1)
         assert running.stdout.readline() == "SIGUSR1\n"
         running.send_signal(signal.SIGUSR2)
@@ -258,6 +267,29 @@ def test_so_does_one_that_is_sent_to_the_command_first(then):
 
 def test_and_one_for_each_process_if_the_job_has_left_the_group():
     assert heard_again(lambda _, children: children, "leaves") == ""
+
+
+def test_a_signal_that_has_left_the_command_out_does_not_cancel_a_later_one():
+    with subprocess.Popen([*judged(), sys.executable, "-c", LISTENER], stdout=subprocess.PIPE,
+                          text=True) as running:
+        running.stdout.readline()
+        children = children_of(running.pid)
+        for pid in children:
+            os.kill(pid, signal.SIGUSR1)
+        assert running.stdout.readline() == "SIGUSR1\n"
+        wait_until(lambda: not set(children[1:]) & set(children_of(running.pid)), what="it to be forgotten")
+        running.send_signal(signal.SIGUSR1)
+        assert running.stdout.readline() == "SIGUSR1\n"
+        running.send_signal(signal.SIGUSR2)
+
+
+def test_an_interrupt_before_the_job_starts_ends_the_command(tmp_path):
+    slow = tmp_path / "ompi_info"
+    slow.write_text('#!/bin/sh\nkill -INT "$COMMAND"\n')
+    slow.chmod(0o755)
+    ended = job("env", "--default-signal=INT", "sh", "-c", 'COMMAND=$$ exec "$@"', "sh", *judged(), "echo",
+                "started", PATH=f"{tmp_path}:{os.defpath}")
+    assert (ended.returncode, ended.stdout) == (-signal.SIGINT, "")
 
 
 def test_a_search_for_the_job_s_words_does_not_find_the_command_too():

@@ -18,9 +18,10 @@ struct ListRunEnds {
   static constexpr uint16_t kType = 160;
   using Reply = std::vector<RunEnd>;
   std::string name;
-  std::string after;  // If the simulation has this run, no older one is given.
+  std::string after;        // If the simulation has this run, no older one is given.
+  bool may_be_new = false;  // A simulation that the store lacks has no runs, and is no error.
   auto operator<=>(const ListRunEnds&) const = default;
-  MSGPACK_DEFINE(name, after)
+  MSGPACK_DEFINE(name, after, may_be_new)
 };
 
 }  // namespace tp

@@ -9,6 +9,10 @@ extern "C" {
 TIDEPOOL_API tidepool_status tidepool_engine_default_run(tidepool_pool* pool, const char* name,
                                                          const char** run);
 
+// The newest run that has a complete step, or an empty text. It lasts likewise.
+TIDEPOOL_API tidepool_status tidepool_engine_last_run(tidepool_pool* pool, const char* name,
+                                                      const char** run);
+
 // Whether the run was finished before it was opened.
 TIDEPOOL_API bool tidepool_engine_was_finished(const tidepool_sim* sim);
 

@@ -93,6 +93,21 @@ tidepool_status tidepool_engine_step_after(tidepool_sim* sim, const char* run, d
   });
 }
 
+tidepool_status tidepool_engine_last_run(tidepool_pool* pool, const char* name, const char** run) {
+  return tp::capi::with_writer(pool, [&](tp::Writer& writer) {
+    const tp::ListRunEnds request{.name = name, .may_be_new = true};
+    const auto list = [&] { return tp::capi::list_ends(writer, request, writer.open_timeout()); };
+    return list()
+        .and_then([&](const auto& ends) { return tp::capi::find_next_step(writer, request, ends); })
+        .and_then([&](std::optional<int64_t> /*once_published*/) { return list(); })
+        .map([&](const std::vector<tp::RunEnd>& ends) {
+          thread_local std::string kept;
+          kept = !ends.empty() && ends.back().last ? ends.back().id.run : "";
+          *run = kept.c_str();
+        });
+  });
+}
+
 tidepool_status tidepool_engine_default_run(tidepool_pool* pool, const char* name, const char** run) {
   return tp::capi::with_writer(pool, [&](tp::Writer& writer) {
     return tp::choose_run(nullptr, {})

@@ -20,10 +20,10 @@ Result<RunEnd> end_of(const Run& run) {
 }
 
 Result<std::vector<RunEnd>> list_ends(Store& store, const ListRunEnds& request, const Principal& who) {
-  Result<std::vector<RunInfo>> runs =
-      owner_if_permitted(store, request.name, who).and_then([&](const std::string& /*owner*/) {
-        return list_runs(store, request.name);
-      });
+  const Result<std::string> owner = owner_if_permitted(store, request.name, who);
+  if (!owner && owner.error().code == Code::kNotFound && request.may_be_new) return {};
+  if (!owner) return fail(owner.error());
+  Result<std::vector<RunInfo>> runs = list_runs(store, request.name);
   if (!runs) return fail(runs.error());
   std::vector<RunEnd> ends;
   for (; !runs->empty() && (ends.empty() || !ends.back().last); runs->pop_back()) {

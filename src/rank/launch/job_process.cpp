@@ -24,6 +24,7 @@ namespace {
 // For a sender that signals a job's processes one by one, as Slurm, systemd and `timeout` do.
 constexpr Duration kRoundTime = 500ms;
 constexpr int kLookPeriodMs = 5;
+constexpr int kIdleLookPeriodMs = 200;
 constexpr std::array kAwaited{SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIGXCPU, SIGCHLD};
 
 enum class Group : uint8_t { kOurs, kItsOwn };
@@ -68,7 +69,18 @@ class Bystander {
     const uint64_t bit = uint64_t{1} << (signal - 1);
     if (((pending_ | pending_in(pid_)) & bit) == 0) return false;
     dismiss(std::exchange(pid_, start()));  // Only its end clears what is pending.
+    first_seen_.erase(signal);
     return (std::exchange(pending_, pending_ & ~bit) & bit) != 0;
+  }
+
+  // Those whose sender has left this process out must not count for a later one.
+  void forget_old_signals() {
+    const uint64_t pending = pending_ | pending_in(pid_);
+    const Instant now = std::chrono::steady_clock::now();
+    for (const int signal : kAwaited) {
+      if ((pending >> (signal - 1) & 1) == 0) continue;
+      if (now - first_seen_.try_emplace(signal, now).first->second > kRoundTime) got(signal);
+    }
   }
 
  private:
@@ -99,6 +111,7 @@ class Bystander {
   std::array<int, 2> pipe_{-1, -1};
   pid_t pid_ = 0;
   uint64_t pending_ = 0;
+  std::map<int, Instant> first_seen_;
 };
 
 // Passes signals on in their order, once their sender has had the time to reach the whole group.
@@ -108,6 +121,8 @@ class Relay {
 
   void work(pid_t job) {
     for (const int each : kAwaited) take(each, job);
+    inside_.forget_old_signals();
+    outside_.forget_old_signals();
     for (; !held_.empty() && held_.front().due <= std::chrono::steady_clock::now(); held_.pop_front())
       kill(job, held_.front().signal);
   }
@@ -123,7 +138,8 @@ class Relay {
     sigset_t signals;
     sigpending(&signals);
     if (sigismember(&signals, signal) != 1 && std::ranges::none_of(held_, is_same)) return;
-    const bool is_for_all = signal != SIGCHLD && has_reached(job, signal);
+    Bystander& like_the_job = getpgid(job) == getpgrp() ? inside_ : outside_;
+    const bool is_for_all = signal != SIGCHLD && like_the_job.got(signal);
     sigemptyset(&signals);
     sigaddset(&signals, signal);
     const timespec at_once{};
@@ -135,18 +151,8 @@ class Relay {
     }
   }
 
-  // By the bystander that stands as the job does. If the job has just moved, that one's word may be old.
-  bool has_reached(pid_t job, int signal) {
-    const bool is_inside = getpgid(job) == getpgrp();
-    const bool got = (is_inside ? inside_ : outside_).got(signal);
-    const bool was_inside =
-        std::exchange(was_inside_.try_emplace(signal, is_inside).first->second, is_inside);
-    return got && was_inside == is_inside;
-  }
-
   Bystander inside_{Group::kOurs};
   Bystander outside_{Group::kItsOwn};
-  std::map<int, bool> was_inside_;  // When each signal was last looked for.
   std::deque<Held> held_;
 };
 
@@ -181,7 +187,7 @@ tl::expected<int, std::error_code> run_to_end(std::vector<std::string> command) 
   Relay relay;  // After the job, so that its bystander has had no signal which the job has missed.
   int status = 0;
   while (child && waitpid(*child, &status, WNOHANG) == 0) {
-    poll(&arrivals, 1, relay.is_idle() ? -1 : kLookPeriodMs);
+    poll(&arrivals, 1, relay.is_idle() ? kIdleLookPeriodMs : kLookPeriodMs);
     relay.work(*child);
   }
   close(arrivals.fd);

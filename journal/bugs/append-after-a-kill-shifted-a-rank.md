@@ -1,0 +1,16 @@
+# An ADIOS2 append after a kill shifted a rank
+
+**Found by** a tester of the connectors. Release 0.3.0 does the same.
+
+**How it showed.** A job with a named `Run` was killed with one rank a step ahead. In its restart, the other rank completed that step, and the first then began one later. Each published step mixed two of the solver's.
+
+**Cause.** Ranks agree on where to begin only because no step of a new run is complete before all have looked. The restart had joined the open run.
+
+**Fix.** Before it opens a run, an appending job of several ranks asks for the newest one with a complete step, and takes the name after it.
+
+**Test.** `test_an_append_after_a_kill_keeps_its_ranks_in_step`.
+
+**Cost.** Two or three more calls at a process's first append.
+
+**Left.** With `Finish=false`, programs go on with one open run on purpose, and a job that died in its first step leaves no complete one. A rank cannot tell its living peers' endings from a dead job's.
+`test_also_if_its_runs_are_left_open` is expected to fail.
