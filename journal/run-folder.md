@@ -29,6 +29,11 @@ Two nested runs of one name share a uid once in 4 billion.
 
 Readers first looked at the declaration after every read. An export of 65 steps from a bucket then took 356 requests, where its test allows 225. Files of steps have unique names, and manifests now name their run, so neither needs the look: 226.
 
+## Seeded tests
+
+`Namesakes.NoPausedChangeReachesTheNextRunOfTheName` moves or deletes a run's folder and uses its name again, while a write or a removal is paused. `SwappedStore.NoAnswerComesFromTheWrongOne` unmounts or swaps the store between any two requests.
+Each also plays every seed without its guard, and requires that to do harm.
+
 ## Cost
 
 - A nested run's declaration has version 4, which earlier releases refuse.

@@ -118,9 +118,10 @@ def test_a_run_without_time_units_does_not_take_those_of_its_restart(simulation)
         assert xarray.open_dataset(simulation.path, engine="tidepool", timeline=True)["time"].dtype == float
 
 
-@pytest.mark.parametrize("calendar, untimed", [("martian", []), ("noleap", [np.nan])])
-def test_times_that_xarray_cannot_decode_stay_numbers(simulation, connect, calendar, untimed):
-    times = [1, *untimed]
+@pytest.mark.parametrize("calendar, later", [
+    ("martian", []), ("noleap", [np.nan]), ("standard", [4e8]), ("standard", [np.nan, 2e5])])
+def test_times_that_xarray_cannot_decode_stay_numbers(simulation, connect, calendar, later):
+    times = [1, *later]
     sim = connect(simulation.pool.file).open(simulation.name, writer=0, writers=1,
                                              attributes={"time_units": DAYS, "calendar": calendar})
     for number, time in enumerate(times):

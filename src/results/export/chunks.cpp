@@ -45,9 +45,10 @@ Result<Buffer> read_padded(const Step& step, const FieldResult* field, const Var
   });
 }
 
-Attributes with_units(Attributes attributes, const FieldSpec& field) {
-  if (!field.units.empty()) attributes["units"] = {.text = cf_units(field)};
-  if (cf_units(field) != field.units) attributes["declared_units"] = {.text = field.units};
+Attributes with_units(Attributes attributes, const FieldSpec& field, Reach reach = {}) {
+  const std::string units = cf_units(field, reach);
+  if (!units.empty()) attributes["units"] = {.text = units};
+  if (units != field.units) attributes["declared_units"] = {.text = field.units};
   return attributes;
 }
 
@@ -99,7 +100,7 @@ std::vector<Coordinate> coordinates_of(const Dataset& dataset) {
   add_label(dataset.time_name, [&](uint64_t at) { return steps[at].label.time.value_or(kNoLabel); });
   if (!dataset.time_name.empty()) {
     const FieldSpec time = dataset.time_scale.as_field();
-    all.back().attributes = with_units(time.attributes, time);
+    all.back().attributes = with_units(time.attributes, time, dataset.time_scale.reach);
   }
   for (const Track& track : dataset.tracks) {
     if (track.is_whole) {

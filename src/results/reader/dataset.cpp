@@ -221,6 +221,9 @@ void set_time_scale(Dataset& dataset) {
   }
   dataset.time_scale.has_gaps =
       std::ranges::any_of(dataset.steps, [](const DatasetStep& step) { return !step.label.time; });
+  Reach& reach = dataset.time_scale.reach;
+  for (const DatasetStep& step : dataset.steps)
+    reach = std::minmax({reach.first, reach.second, step.label.time.value_or(0)});
   if (changer == nullptr) return;
   dataset.time_scale.units.clear();
   dataset.remarks.push_back(

@@ -6,13 +6,16 @@
 
 namespace tp {
 
+// The least and the most of some values, and of 0.
+using Reach = std::pair<double, double>;
+
 // True for "s since ignition", and false for "days since 2000-01-01" and "m".
-bool is_undated(const FieldSpec& field);
+bool is_undated(const FieldSpec& field, Reach reach = {});
 
 // The field's units, in words from which such a reader makes dates if they name one, and otherwise leaves the
 // values alone. To UDUNITS they mean the same: "after" is "since", and "second" is "seconds". A date that
 // xarray cannot decode, such as one in months, gets "Since": only xarray minds the case.
-std::string cf_units(const FieldSpec& field);
+std::string cf_units(const FieldSpec& field, Reach reach = {});
 
 // What the steps' times count, from the run's attributes `time_units` and `calendar`.
 struct TimeScale {
@@ -20,6 +23,7 @@ struct TimeScale {
   std::string calendar;
   bool has_bounds = false;  // The steps are windows, and the dataset has their kTimeBounds.
   bool has_gaps = false;    // Some of the dataset's steps have no time.
+  Reach reach;
   bool operator==(const TimeScale&) const = default;
 
   // A field with those units and that calendar, for the calls above.
