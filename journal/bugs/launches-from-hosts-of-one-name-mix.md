@@ -18,6 +18,9 @@ The tester's script now times out, since its ranks wait for the turn of one that
 |---|---|
 | The head's address, as the proxy has it | It differs between the machines of one launch, and two clusters may both use the same private one |
 | The ranks' folder, arguments or variables | They may differ within a launch, and be equal in two |
-| The name of the launch's PMI store | Only the PMI socket gives it, which is MPI's own, and is closed after `MPI_Finalize` |
+| The name of the launch's PMI store | Only the PMI socket gives it, which is MPI's own |
+
+The last was tried outside the library. MPICH 4.0.2 and 5.0.1 answer `get_my_kvsname` with a name that has a random number, and is the same on two machines. Under 5.0.1, asking before `MPI_Init` or after it did no harm, and nor did asking after `MPI_Finalize`.
+But a forked worker that kept asking while its rank started MPI ended the job with status 255. The library cannot know when the socket is idle, so every MPICH job would bear that risk for the sake of heads with one name.
 
 While the store is down, the elders know only the newest launch, and make no such check. `tidepool run` avoids all of it. `test_mpich_launches_whose_heads_have_one_name_share_no_step` is expected to fail.

@@ -22,4 +22,6 @@ The pool and the command see the same calls, processes and statuses. The step mu
 | A step belongs to one launch | Two `srun`s of one script may share a step |
 | Publish only when the job has ended | Nothing could be read while it runs |
 
+A trial confirmed the order. With the second attempt's rank 1 first, the mixed step's manifest was there before its rank 0 had started, and until then the job had been the correct script, call for call.
+
 `test_a_script_that_restarts_its_solver_mixes_no_step` is expected to fail.
