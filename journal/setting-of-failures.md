@@ -15,7 +15,7 @@ This entry is about the setting, the ledger and `status`.
 
 At first a helper remembered only a setting that differed from its pool file's. A test that put an old pool file back and deleted etcd then got a pool that bore one.
 
-The count starts again if etcd and all folders are lost. A folder from before an earlier change could then bring its setting back, which `status` would show.
+A plain count started again once etcd and all folders were lost, and the pool file had none. So an old folder or a backup of etcd brought an earlier setting back. The count now rises at least to the time of day, and the pool file has it too. The test is `test_old_folders_or_an_old_etcd_do_not_undo_a_change`.
 
 ## The size of a ledger
 

@@ -81,6 +81,22 @@ def test_helpers_remember_a_change_that_their_pool_file_lacks(make_pool):
     assert pool.status()["failures"] == 2
 
 
+@pytest.mark.parametrize("old", ["helpers", "etcd"])
+def test_old_folders_or_an_old_etcd_do_not_undo_a_change(make_pool, tmp_path, old):
+    pool = make_pool(5, "--failures", 2)
+    pool.run("failures", 1)
+    pool.kill()
+    shutil.copytree(pool.dir / old, tmp_path / "backup", ignore=shutil.ignore_patterns("*:*"))  # Sockets.
+    pool.run("up")
+    pool.run("failures", 2)
+    pool.kill()
+    for lost in "helpers", "etcd":
+        shutil.rmtree(pool.dir / lost)
+    shutil.move(tmp_path / "backup", pool.dir / old)
+    pool.run("up", "--helpers", 5)
+    assert pool.status()["failures"] == 2
+
+
 def test_status_counts_down_as_helpers_are_lost(make_pool):
     pool = make_pool(5, "--failures", 2)
     assert "set to bear 2 failures, and does" in pool.run("status").stdout

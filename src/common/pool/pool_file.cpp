@@ -85,7 +85,7 @@ Result<PoolFile> interpret(const toml::table& table, const fs::path& base) {
   if (table.empty()) return fail(Code::kInvalid, "it is empty. `tidepool token` or `init` writes one");
   std::string problem;
   Settings top(table, problem);
-  top.allow_only({"seeds", "store", "user", "serial", "key", "failures", "etcd"});
+  top.allow_only({"seeds", "store", "user", "serial", "key", "failures", "failures_changed", "etcd"});
   PoolFile pool;
   pool.seeds = top.list("seeds");
   const Result<std::string> store = absolute_store(top.text("store"), base);
@@ -94,6 +94,7 @@ Result<PoolFile> interpret(const toml::table& table, const fs::path& base) {
   pool.credentials.user = top.text("user");
   pool.credentials.serial = top.count("serial", UINT32_MAX);
   pool.failures = top.count("failures", kMostFailures);
+  if (table.contains("failures_changed")) pool.failures_changed = top.count("failures_changed", UINT32_MAX);
   const Result<Key> key = key_from_hex(top.text("key"));
   if (const toml::table* etcd = table["etcd"].as_table()) {
     read_etcd(Settings(*etcd, problem), base, pool);
@@ -139,7 +140,8 @@ void set_unless_empty(toml::table& table, std::string_view name, const std::stri
   if (!value.empty()) table.insert(name, value);
 }
 
-void set_unless_default(toml::table& table, uint32_t failures) {
+void set_unless_default(toml::table& table, uint32_t failures, uint64_t changed) {
+  if (changed != 0) table.insert("failures_changed", static_cast<int64_t>(changed));
   if (failures != 1) table.insert("failures", failures);
 }
 
@@ -216,7 +218,7 @@ Result<> write_pool_file(const fs::path& file, const PoolFile& pool) {
       {"seeds", to_array(pool.seeds)}, {"store", pool.store}, {"key", key_to_hex(pool.credentials.key)}};
   set_unless_empty(table, "user", pool.credentials.user);
   if (pool.credentials.serial != 1) table.insert("serial", pool.credentials.serial);
-  set_unless_default(table, pool.failures);
+  set_unless_default(table, pool.failures, pool.failures_changed);
   if (!pool.etcd_endpoints.empty()) {
     toml::table etcd{{"endpoints", to_array(pool.etcd_endpoints)}};
     set_unless_empty(etcd, "prefix", pool.etcd_prefix);
@@ -240,11 +242,12 @@ Result<> replace_seeds(const fs::path& path, const std::vector<Address>& seeds) 
   return replace_list(path, "seeds", seeds);
 }
 
-Result<> replace_failures(const fs::path& path, uint32_t failures) {
+Result<> replace_failures(const fs::path& path, uint32_t failures, uint64_t changed) {
   const fs::path file = target_of(pool_file_path(path));
   return parse(file).and_then([&](toml::table table) {
     table.erase("failures");
-    set_unless_default(table, failures);
+    table.erase("failures_changed");
+    set_unless_default(table, failures, changed);
     return rewrite_file(file, text_of(table));
   });
 }

@@ -21,7 +21,8 @@ struct PoolFile {
   std::string etcd_key_file;
   std::string etcd_user;
   std::string etcd_password_file;
-  uint32_t failures = 1;  // What helpers give an etcd that has no later setting.
+  uint32_t failures = 1;          // What helpers give an etcd that has no later setting.
+  uint64_t failures_changed = 0;  // As FailureSetting::changes.
 };
 
 // `path` is a pool file, or a folder with a pool.toml. kInvalid or kNotFound names the file and the cause.
@@ -34,7 +35,7 @@ Result<> write_pool_file(const std::filesystem::path& file, const PoolFile& pool
 // These rewrite the file with one setting changed, and keep the others. `path` is as for
 // read_pool_file().
 Result<> replace_seeds(const std::filesystem::path& path, const std::vector<Address>& seeds);
-Result<> replace_failures(const std::filesystem::path& path, uint32_t failures);
+Result<> replace_failures(const std::filesystem::path& path, uint32_t failures, uint64_t changed);
 Result<> replace_etcd_endpoints(const std::filesystem::path& path, const std::vector<std::string>& endpoints);
 
 // The file that read_pool_file(path) reads.

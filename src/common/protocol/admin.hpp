@@ -7,6 +7,7 @@
 
 #include "common/async/rpc.hpp"
 #include "common/format/declaration.hpp"
+#include "common/protocol/failures.hpp"
 #include "common/protocol/pulse.hpp"
 
 namespace tp {
@@ -259,7 +260,7 @@ struct ForgetHelper {
 // more.
 struct SetFailures {
   static constexpr uint16_t kType = 78;
-  using Reply = NoReply;
+  using Reply = FailureSetting;
   uint32_t failures = 1;
   MSGPACK_DEFINE(failures)
 };

@@ -20,7 +20,7 @@ constexpr uint32_t quorum_to_bear(uint32_t failures) { return failures + 1; }
 // of helpers: journal/copies-for-two-failures.md.
 // Of two settings the greater holds. So helpers can restore it to an etcd that has lost it.
 struct FailureSetting {
-  uint64_t changes = 0;  // How often an operator has changed it.
+  uint64_t changes = 0;  // Rises with each change, to at least its Unix time in seconds.
   uint32_t failures = 1;
 
   [[nodiscard]] bool is_valid() const { return failures >= 1 && failures <= kMostFailures; }

@@ -295,15 +295,17 @@ Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request, Principal /*who
   co_return NoReply{};
 }
 
-Task<Result<NoReply>> OperatorDesk::set_failures(SetFailures request, Principal /*who*/) {
+Task<Result<FailureSetting>> OperatorDesk::set_failures(SetFailures request, Principal /*who*/) {
   const std::string doubt = co_await view_check_.doubt();
   if (!doubt.empty()) co_return fail(Code::kUnavailable, "the pool's setting may be old, since {}", doubt);
   const Directory& directory = node_.directory;
   FailuresEntry entry = directory.failures_entry();
-  entry.setting = {entry.setting.changes + 1, request.failures};
+  // A count alone would start again once etcd and all folders were lost.
+  entry.setting = {std::max<uint64_t>(entry.setting.changes + 1, node_.loop.unix_ms() / 1000),
+                   request.failures};
   if (!entry.setting.is_valid())
     co_return fail(Code::kInvalid, "a pool bears 1 to {} failures, not {}", kMostFailures, request.failures);
-  if (request.failures == directory.failures()) co_return NoReply{};
+  if (request.failures == directory.failures()) co_return directory.failures_entry().setting;
   if (request.failures > directory.failures() &&
       directory.domain_count() < domains_to_bear(request.failures)) {
     co_return fail(Code::kInvalid,
@@ -314,7 +316,7 @@ Task<Result<NoReply>> OperatorDesk::set_failures(SetFailures request, Principal 
   const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
   if (!outcome) co_return fail(outcome.error());
   if (!outcome->won) co_return fail(Code::kUnavailable, "the pool's setting has just changed; try again");
-  co_return NoReply{};
+  co_return entry.setting;
 }
 
 }  // namespace tp

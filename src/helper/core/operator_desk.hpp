@@ -31,7 +31,7 @@ class OperatorDesk {
   Task<Result<NoReply>> close(CloseRun request, Caller caller);
   Task<Result<NoReply>> forget_former(Identity heir);
   Task<Result<NoReply>> forget(ForgetHelper request, Principal who);
-  Task<Result<NoReply>> set_failures(SetFailures request, Principal who);
+  Task<Result<FailureSetting>> set_failures(SetFailures request, Principal who);
 
   Node& node_;
   Members& members_;

@@ -287,8 +287,8 @@ Result<> AdminClient::forget_helper(const HelperId& helper) {
   return ask_all<ForgetHelper>({ForgetHelper{helper}}, {1s, 8s}).front().map([](NoReply) {});
 }
 
-Result<> AdminClient::set_failures(uint32_t failures) {
-  return ask_all<SetFailures>({SetFailures{failures}}, {1s, 8s}).front().map([](NoReply) {});
+Result<FailureSetting> AdminClient::set_failures(uint32_t failures) {
+  return ask_all<SetFailures>({SetFailures{failures}}, {1s, 8s}).front();
 }
 
 Result<RevokeTokens::Reply> AdminClient::revoke(const RevokeTokens& request) {

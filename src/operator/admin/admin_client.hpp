@@ -44,7 +44,7 @@ class AdminClient {
   // `on_progress` is called whenever a helper says that it is still at work.
   Result<> close_run(const RunId& run, const std::function<void()>& on_progress = {});
   Result<> forget_helper(const HelperId& helper);
-  Result<> set_failures(uint32_t failures);
+  Result<FailureSetting> set_failures(uint32_t failures);
   // Of any one helper, and of each of these.
   Result<RevokeTokens::Reply> revoke(const RevokeTokens& request);
   std::vector<Result<RevokeTokens::Reply>> revoke_on(const std::vector<Address>& helpers,

@@ -42,8 +42,10 @@ Result<> change_failures(const std::filesystem::path& pool_file, uint32_t failur
   // That finds a helper that has etcd, which the seeds may have lost.
   if (const Result<PoolStatus> status = client.pool_status(); !status)
     return fail(status.error().code, "{}. Is the pool running?", status.error().message);
-  if (Result<> set = client.set_failures(failures); !set || pool->failures == failures) return set;
-  return replace_failures(pool_file, failures).map_error([](const Error& error) {
+  const Result<FailureSetting> set = client.set_failures(failures);
+  if (!set) return fail(set.error());
+  if (*set == FailureSetting{pool->failures_changed, pool->failures}) return {};
+  return replace_failures(pool_file, set->failures, set->changes).map_error([](const Error& error) {
     return Error{error.code, "the pool has the new setting, but its pool file does not: " + error.message};
   });
 }
