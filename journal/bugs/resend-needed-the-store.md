@@ -12,4 +12,8 @@
 
 **Cost.** About 20 bytes a block to each of two members, and 6 MB in a helper.
 
-**What is left.** An older step, one of over 32,768 blocks, and one whose ledger has been parked since are known only to the store. While that is slow, BUSY would be false, and SAVED would be a guess about the bytes. So that answer stays IN_DOUBT.
+**What is left.** An older step, one of over 32,768 blocks, and one whose ledger has been parked since are known only to the store. While that is slow, BUSY would be false, and SAVED would be a guess about the bytes. So the first answer stays IN_DOUBT: no finite memory has every step of every run.
+
+Each retry used to read the manifest again, and so was never answered while the store stayed slow. The helper that reads it now gives the digests to the members. The test is `test_its_retry_is_answered_although_the_store_stays_slow`.
+
+**The memory outlasted a restore,** as reading the code showed. A resend to a run that was restored in place was compared with the abandoned attempt's block. A run's digests now go when it leaves the pool. The test is `test_a_resend_is_not_compared_with_the_abandoned_attempts_block`.

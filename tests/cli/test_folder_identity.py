@@ -243,10 +243,12 @@ def test_nothing_starts_on_a_bucket_that_has_lost_its_volume(make_pool, monkeypa
         pool.up()
 
 
-def test_a_newcomer_with_another_store_does_not_shut_out_a_killed_pool(cluster, tmp_path):
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_a_newcomer_with_another_store_does_not_shut_out_a_killed_pool(cluster, tmp_path, is_copy):
     own, other = cluster.store, tmp_path / "other"
     other.mkdir()
-    (other / ".tidepool-store").write_text("another id")
+    marker = ".tidepool-store"
+    (other / marker).write_bytes((own / marker).read_bytes() if is_copy else b"another id")
     leave_half_built(cluster)
     point_at(cluster, other)
     cluster.spawn("new")

@@ -10,7 +10,7 @@ import pytest
 import tidepool
 from support.cluster import SEEDS, Cluster
 from support.processes import wait_until
-from support.small_run import BLOCKS, assert_published, field_at, save
+from support.small_run import BLOCKS, EDGE, assert_published, field_at, save
 
 HELPERS = (*SEEDS, "n1")
 
@@ -150,4 +150,21 @@ def test_a_run_that_is_restored_as_it_was_while_open_gets_no_later_link(cluster)
         for member in members:
             cluster.run("forget", member, check=False)  # The third is one too many.
         save(run, 1)
+    assert_published(cluster.store, [0, 1])
+
+
+def test_a_resend_is_not_compared_with_the_abandoned_attempts_block(cluster):
+    run_job(cluster, 0)
+    back_up(cluster)
+    with job(cluster) as run:
+        for block in range(BLOCKS):
+            run.put(1, "rho", block, (block * EDGE, 0, 0), field_at(9)[:EDGE])
+        run.flush(timeout=60)
+    let_leave(cluster)
+    restore(cluster)
+    with job(cluster) as run:
+        save(run, 1)
+        wait_until(lambda: cluster.status()["simulations"][0].get("published") == 2)
+        with job(cluster) as again:
+            save(again, 1)
     assert_published(cluster.store, [0, 1])

@@ -83,6 +83,12 @@ def test_sends_go_on_if_etcd_fails_in_a_handover(cluster):
     assert_published(cluster.store, [0, 1, 2])
 
 
+def test_a_new_run_is_published_while_etcd_is_down(cluster):
+    cluster.etcd.kill()
+    save(open_run(cluster.file, run="r"), 0)
+    assert_published(cluster.store, [0])
+
+
 def test_a_ledger_moves_while_etcd_and_the_store_are_both_down(cluster):
     cluster.start("n1", "n2", "n3")
     run = open_run(cluster.file, run="r")

@@ -68,3 +68,24 @@ def test_a_resend_after_a_restart_is_answered_while_the_store_is_slow(make_drill
         site.mend_files()
     if answer == tidepool.Outcome.IN_DOUBT:
         raise InDoubt
+
+
+def test_its_retry_is_answered_although_the_store_stays_slow(make_drill):
+    site = make_drill(3).site
+    block = ("u", 0, (0,), noise((64,)))
+    with tidepool.connect(site.file) as first, tidepool.connect(site.file) as second:
+        sim = first.open("jet", fields=FIELDS)
+        for step in 0, 1:
+            save(sim, step, *block)
+        published(site, "jet", 1)
+        helpers = site.running()
+        for helper in helpers:
+            helper.kill()
+        for helper in helpers:
+            helper.start()
+        save(sim, 2, *block)
+        again = second.open("jet", fields=FIELDS)
+        site.break_store(Call.OPEN, delay_s=2.5)
+        is_saved = any(again.send(0, *block) == tidepool.Outcome.SAVED for _ in range(20))
+        site.mend_files()
+    assert is_saved

@@ -42,6 +42,10 @@ class Journal {
   [[nodiscard]] virtual uint64_t footprint() const = 0;
   // What its file system, which others may share, has free beyond a reserve. It may lag a little.
   [[nodiscard]] virtual uint64_t room_on_disk() { return kEndlessRoom; }
+  // True if the disk failed to read some of it at the start, so that recovered() may lack entries.
+  [[nodiscard]] virtual bool has_unread_parts() const { return false; }
+  // True while it uses the room that was kept for a start on a full disk, and can keep no more.
+  [[nodiscard]] virtual bool is_on_reserve() const { return false; }
   [[nodiscard]] bool is_short_of_space() { return room_on_disk() == 0; }
   static constexpr uint64_t kEndlessRoom = uint64_t{1} << 62;
 };

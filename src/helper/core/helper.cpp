@@ -25,7 +25,7 @@ class Helper::Parts {
         workers_(env.workers, env.store),
         node_({config.id, Incarnation{env.loop.random()}, config.address, config.domain}, env.loop,
               env.network, env.kv, workers_, workers_.gate(), std::move(config.pool)),
-        proof_(node_, workers_),
+        proof_(node_, workers_, config.store_location),
         members_(node_, env.votes),
         proposer_(node_),
         copier_(node_),

@@ -29,6 +29,7 @@ struct HelperConfig {
   FailureSetting failures;  // As its pool file and its folder have it.
   // Hears of each later setting, to keep it for the next start.
   std::function<void(FailureSetting)> on_failures = [](FailureSetting) {};
+  std::string store_location;  // As its pool file has it.
   // Called once, when its store has turned out to be the pool's.
   std::function<void()> on_store_proved = [] {};
   int64_t pid = 0;  // These two are only shown to operators.

@@ -101,7 +101,13 @@ Task<> Membership::maintain() {
     HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified(), kWireVersion};
     entry.anchor = proof_.anchor();
     entry.staging_bytes = staging_bytes_;
-    entry.store = entry.anchor != Incarnation{} ? proof_.store() : now != nullptr ? now->store : 0;
+    if (entry.anchor != Incarnation{}) {
+      entry.store = proof_.store();
+      entry.store_location = proof_.location();
+    } else if (now != nullptr) {
+      entry.store = now->store;
+      entry.store_location = now->store_location;
+    }
     if (now != nullptr) entry.former = incarnations_before(node_.self.incarnation, *now);
     asked_to_join_ = true;
     const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));

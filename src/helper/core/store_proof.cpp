@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/store/identity.hpp"
+#include "common/store/original.hpp"
 #include "helper/ledger/look_up.hpp"
 
 namespace tp {
@@ -67,8 +68,8 @@ Result<> try_file(Store& store, uint64_t file) {
 
 }  // namespace
 
-StoreProof::StoreProof(Node& node, HeldWorkers& workers)
-    : node_(node), workers_(workers), changed_(node.loop) {
+StoreProof::StoreProof(Node& node, HeldWorkers& workers, std::string location)
+    : node_(node), workers_(workers), location_(std::move(location)), changed_(node.loop) {
   node_.serve(this, &StoreProof::on_find);
   node_.directory.observe([this] {
     if (node_.directory.anchor().identity.incarnation == node_.self.incarnation)
@@ -351,16 +352,38 @@ Task<StoreProof::Verdict> StoreProof::show(uint64_t file) {
   co_return verdict;
 }
 
-Task<> StoreProof::become_anchor(Revision replaced) {
-  // A helper that has not drained may hold blocks for its store, and would give them up on this one's word.
+// A helper that has not drained may hold blocks for its store, and would give them up on this one's word.
+Task<std::optional<HelperId>> StoreProof::find_helper_of_another_store() {
+  std::map<std::string, HelperId> elsewhere;
   for (const auto& [id, entry] : node_.directory.helpers()) {
-    if (id == node_.self.id || entry.state == HelperState::kLost || entry.store == 0 || entry.store == store_)
-      continue;
+    if (id == node_.self.id || entry.state == HelperState::kLost || entry.store == 0) continue;
+    if (entry.store != store_) co_return id;
+    if (!ever_proved_ && !entry.store_location.empty() && entry.store_location != location_)
+      elsewhere[entry.store_location] = id;
+  }
+  // One that has served before has been checked against its own folder, which may have moved with the store.
+  const HelperEntry* former = node_.directory.helper(node_.self.id);
+  if (former != nullptr && former->store != 0) co_return std::nullopt;
+  for (const auto& [location, id] : elsewhere) {
+    const Inbox<Result<bool>> looking(node_.loop);
+    const auto look = [&store = workers_.gate().behind(), there = location] {
+      return has_original_at(store, there);
+    };
+    offload(workers_.unheld(), Lane::kProof, look, looking);
+    const std::optional<Result<bool>> is_copy = co_await looking.within(allowing_for_store(kProofPatience));
+    if (is_copy && *is_copy == true) co_return id;
+  }
+  co_return std::nullopt;
+}
+
+Task<> StoreProof::become_anchor(Revision replaced) {
+  const std::optional<HelperId> other = co_await find_helper_of_another_store();
+  if (other) {
     if (!std::exchange(has_told_why_, true))
       spdlog::error(
           "not joining, since helper '{}' had another store. Use that store, or drain or forget that helper "
           "first",
-          id);
+          *other);
     co_return;
   }
   const std::string key = keys::anchor();

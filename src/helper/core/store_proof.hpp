@@ -20,11 +20,12 @@ struct FindProof {
 
 class StoreProof {
  public:
-  StoreProof(Node& node, HeldWorkers& workers);
+  StoreProof(Node& node, HeldWorkers& workers, std::string location);
 
   // The anchor whose store this helper has shown itself to have, if any.
   [[nodiscard]] Incarnation anchor() const { return anchor_; }
   [[nodiscard]] uint64_t store() const { return store_; }  // As in HelperEntry, once it has an anchor.
+  [[nodiscard]] const std::string& location() const { return location_; }
   // A helper joins without its proof if its fellows' store fails too, since it can still hold blocks.
   [[nodiscard]] bool may_join() const;
   // Set once it is certain that this helper has another store.
@@ -64,6 +65,7 @@ class StoreProof {
   Task<> compare_with_fellows();
   std::vector<Identity> ask_some(FindProof request, Duration patience, const Answers& answers);
   Task<Verdict> show(uint64_t file);
+  Task<std::optional<HelperId>> find_helper_of_another_store();
   Task<> become_anchor(Revision replaced);
   void note_missing(const Identity& fellow);
   void on_find(const FindProof& request, const Caller& caller);
@@ -75,6 +77,7 @@ class StoreProof {
 
   Node& node_;
   HeldWorkers& workers_;
+  std::string location_;
   Incarnation anchor_{};
   uint64_t store_ = 0;
   bool ever_proved_ = false;

@@ -187,7 +187,8 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   config.signing_key = derive_signing_key(pool.credentials.key);
   if (Result<> taken = take_identity(config); !taken) return taken;
   if (Result<> own = remember_pool(config.dir, pool); !own) return own;
-  config.failures = std::max(FailureSetting{.failures = pool.failures}, remembered_failures(config.dir));
+  config.failures =
+      std::max(FailureSetting{pool.failures_changed, pool.failures}, remembered_failures(config.dir));
   FolderWrites writes;
   config.on_failures = [&writes, dir = config.dir](FailureSetting setting) {
     spdlog::info("the pool is set to bear {} failures", setting.failures);
@@ -197,6 +198,7 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   };
 
   LateStore store(pool, config.dir);
+  config.store_location = pool.store;
   config.on_store_proved = [&store] {
     if (const Result<> kept = store.remember(); !kept) spdlog::warn(kept.error().message);
   };
@@ -207,7 +209,8 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
       open_segment_journal(*loop, fs::path(config.dir) / "records",
                            std::min(kRecordSegmentBytes, config.staging_bytes / kLeastSegments));
   if (!records) return fail(records.error());
-  const auto votes = open_segment_journal(*loop, fs::path(config.dir) / "votes", kVoteSegmentBytes);
+  const auto votes =
+      open_segment_journal(*loop, fs::path(config.dir) / "votes", kVoteSegmentBytes, Reserve::kForNextStart);
   if (!votes) return fail(votes.error());
   const Result<std::unique_ptr<Network>> network =
       listen(*loop, pool, {options.listen, config.address, options.interface}, config.address);

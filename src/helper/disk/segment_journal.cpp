@@ -66,7 +66,7 @@ class SegmentJournal final : public Journal {
   SegmentJournal& operator=(const SegmentJournal&) = delete;
   ~SegmentJournal() override;
 
-  Result<> recover();
+  Result<> recover(Reserve reserve);
   std::vector<EntryId> recovered() override { return recovered_; }
   void append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) override;
   void read(EntryId entry, std::function<void(Result<Buffer>)> done) override;
@@ -79,6 +79,8 @@ class SegmentJournal final : public Journal {
   void release(EntryId entry) override { catalog_.release(entry); }
   [[nodiscard]] uint64_t footprint() const override { return catalog_.footprint() + waiting_bytes_; }
   [[nodiscard]] uint64_t room_on_disk() override;
+  [[nodiscard]] bool has_unread_parts() const override { return !unreadable_.empty(); }
+  [[nodiscard]] bool is_on_reserve() const override { return is_on_reserve_; }
 
  private:
   void examine(Result<> (SegmentFolder::*how)(const Place&) const, EntryId entry,
@@ -107,6 +109,7 @@ class SegmentJournal final : public Journal {
   Instant next_look_at_space_;
   std::atomic<bool> looking_at_space_ = false;
   std::atomic<uint64_t> room_ = 0;
+  std::atomic<bool> is_on_reserve_ = false;
 
   std::mutex mutex_;
   std::deque<Append> waiting_;
@@ -121,6 +124,8 @@ class SegmentJournal final : public Journal {
   std::shared_ptr<Round> round_ = std::make_shared<Round>();
   Generation generation_ = 0;
   uint64_t bytes_since_look_ = 0;
+  bool may_take_reserve_ = false;  // Until its first write has succeeded.
+  bool has_found_no_room_ = false;
 
   Crew syncers_{"tp-journal-sync", 8, Crew::Started()};
   Crew writer_thread_{"tp-journal", 1, Crew::Started()};
@@ -138,7 +143,7 @@ SegmentJournal::~SegmentJournal() {
   }
 }
 
-Result<> SegmentJournal::recover() {
+Result<> SegmentJournal::recover(Reserve reserve) {
   const Result<std::vector<Salt>> segments = folder_.list();
   if (!segments) return fail(segments.error());
   std::vector<Place> places;
@@ -164,6 +169,7 @@ Result<> SegmentJournal::recover() {
     catalog_.note_final_size(segment, file_bytes.at(segment));
     if (!unreadable_.contains(segment)) catalog_.let_go(segment);
   }
+  may_take_reserve_ = reserve == Reserve::kForNextStart && folder_.make_reserve(segment_bytes_);
   room_ = folder_.room();
   opened_ = true;
   return {};
@@ -224,7 +230,11 @@ void SegmentJournal::write_next_group() {
     round_->error = folder_.failure("write", segment_->salt, written.error()).value();
     catalog_.condemn(segment_->salt);
     segment_.reset();
+    has_found_no_room_ = written.error().value() == ENOSPC || written.error().value() == EDQUOT;
+  } else if (segment_) {
+    may_take_reserve_ = false;
   }
+  if (is_on_reserve_) is_on_reserve_ = !folder_.make_reserve(segment_bytes_);
   for (Append& append : group) {
     waiting_bytes_ -= append.size;
     bytes_since_look_ += append.size;
@@ -277,6 +287,8 @@ SystemResult<> SegmentJournal::make_room(uint64_t size) {
   }
   const std::optional<Salt> spare = catalog_.take_spare();
   segment_ = std::make_shared<OpenSegment>(catalog_, spare ? *spare : random_salt());
+  if (has_found_no_room_ && std::exchange(may_take_reserve_, false))
+    is_on_reserve_ = folder_.take_reserve(segment_->salt);
   if (size > segment_bytes_) catalog_.condemn(segment_->salt);  // Too large to keep as a spare.
   return SegmentWriter::open(folder_.descriptor(), segment_->salt, ++generation_, stage_)
       .map([this](SegmentWriter writer) {
@@ -333,12 +345,12 @@ void SegmentJournal::end_sync(Round& round, const SystemResult<>& outcome) {
 }  // namespace disk
 
 Result<std::unique_ptr<Journal>> open_segment_journal(Loop& loop, const std::filesystem::path& folder,
-                                                      uint64_t segment_bytes) {
+                                                      uint64_t segment_bytes, Reserve reserve) {
   Result<disk::SegmentFolder> files = disk::SegmentFolder::open(folder);
   if (!files) return fail(files.error());
   segment_bytes = files->fitting_segment_bytes(segment_bytes);
   auto journal = std::make_unique<disk::SegmentJournal>(loop, std::move(*files), segment_bytes);
-  if (const Result<> recovered = journal->recover(); !recovered) return fail(recovered.error());
+  if (const Result<> recovered = journal->recover(reserve); !recovered) return fail(recovered.error());
   return journal;
 }
 

@@ -9,9 +9,13 @@
 
 namespace tp {
 
+// Room on the disk for a journal that starts when that is full.
+enum class Reserve : uint8_t { kNone, kForNextStart };
+
 // Creates or recovers the folder; blocks. `loop.post()` must be thread-safe. A larger entry than
 // `segment_bytes` gets a segment of its own.
 Result<std::unique_ptr<Journal>> open_segment_journal(Loop& loop, const std::filesystem::path& folder,
-                                                      uint64_t segment_bytes);
+                                                      uint64_t segment_bytes,
+                                                      Reserve reserve = Reserve::kNone);
 
 }  // namespace tp

@@ -141,6 +141,14 @@ Task<Result<>> Handover::prove_head(const Sealed& sealed) {
   if (!suffices(from_, sealed.answered())) {
     node_.count("handover_waits_for_member");
     is_in_doubt_ = true;
+    for (size_t i = 0; i < sealed.states.size(); ++i) {
+      if (const auto& state = sealed.states[i]; state && state->may_lack_votes) {
+        co_return fail(Code::kUnavailable,
+                       "too few of its members answer with whole disks, and '{}' could not read all its "
+                       "votes; restart that helper once its disk reads",
+                       from_.members[i].id);
+      }
+    }
     size_t lacking = 0;
     for (size_t i = 0; const std::optional<Standing>& standing : sealed.answered()) {
       const bool is_listed = node_.directory.helper(from_.members[i++].id) != nullptr;

@@ -40,7 +40,10 @@ Task<Result<LedgerState>> read_sealed(Node& node, Address address, Seal request)
 
 Standings Sealed::answered() const {
   Standings standings;
-  for (const auto& state : states) standings.push_back(state ? std::optional(state->standing) : std::nullopt);
+  for (const auto& state : states) {
+    standings.push_back(state ? std::optional(state->standing) : std::nullopt);
+    if (state && state->may_lack_votes) standings.back() = Standing::kWiped;
+  }
   return standings;
 }
 

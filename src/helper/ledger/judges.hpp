@@ -11,6 +11,7 @@ struct Sealed {
   MemberStates states;
   std::optional<Epoch> later;  // A member knows that this is decided, and the rest is then of no use.
 
+  // One that may lack votes counts as wiped, though those that it has are used.
   [[nodiscard]] Standings answered() const;
   // The same, without those that have promised a higher ballot.
   [[nodiscard]] Standings promised() const;

@@ -19,6 +19,7 @@ Task<> free_by_degrees(Loop& loop, Acceptor spent) {
 
 Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) {
   node_.rpc.serve<Recall>(Access::kPoolKey, [this](const Recall& request, const Caller& caller) {
+    if (node_.directory.run(request.step.run)) recent_digests_.note(request.step, request.read);
     caller.reply(recent_digests_.find(request.step, request.slots));
   });
   node_.serve(this, &Members::on_prepare);
@@ -84,6 +85,11 @@ Task<> Members::recover() {
 
 Task<> Members::recover_entry(Journal::EntryId entry) {
   const Result<Buffer> bytes = co_await read_entry(node_.loop, journal_, entry);
+  if (!bytes && !is_damage(bytes.error())) {
+    spdlog::error("{}; the entry is kept for the next start", bytes.error().message);
+    has_unread_entries_ = true;
+    co_return;
+  }
   const Result<LedgerPart> part = bytes.and_then(
       [](const Buffer& read) { return unwrap<LedgerPart>(FileKind::kLedgerCopy, read.span()); });
   if (part && !part->run.name.empty()) {
@@ -231,7 +237,8 @@ bool Members::is_ruled_out(const RunId& run, const Epoch& epoch) const {
 
 void Members::follow_directory(const RunId& run) {
   const RunRef entry = node_.directory.run(run);
-  if (!entry) return;
+  // Its folder may now be restored from a backup, and its steps be saved anew.
+  if (!entry) return recent_digests_.forget(run);
   go_by(run, entry->ledger);
   for (const std::shared_ptr<Member>& member : of_run(run))
     handle(member, copy_event::Learned{entry->ledger});

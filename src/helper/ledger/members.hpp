@@ -96,6 +96,7 @@ class Members {
   std::set<std::pair<RunId, ConfigId>> doubted_;
   Instant started_ = node_.loop.now();
   bool recovered_ = false;
+  bool has_unread_entries_ = false;
   bool is_closed_ = false;
   bool is_listed_ = false;
   std::map<std::pair<RunId, ConfigId>, std::shared_ptr<Member>> members_;

@@ -83,6 +83,8 @@ void Members::on_seal(const Seal& request, const Caller& caller) {
   handle(member, copy_event::Promise{request.ballot});
   LedgerState state = member->state(0);
   state.incarnation = node_.self.incarnation;
+  state.may_lack_votes =
+      state.standing != Standing::kIntact && (has_unread_entries_ || journal_.has_unread_parts());
   state.latest = recent_digests_.latest({request.run, state.published - 1});
   for (const Identity& fellow : request.epoch.members) {
     if (is_living(node_.directory, fellow)) state.living.insert(fellow.incarnation);
@@ -112,9 +114,12 @@ void Members::on_probe(const Probe& request, const Caller& caller) {
   if (const Result<> fit = check_target(request.to, request.driver, request.last_resort); !fit)
     return caller.refuse(fit.error());
   journal_.append({wrap(FileKind::kLedgerCopy, LedgerPart{})},
-                  [this, caller](const Result<Journal::EntryId>& entry) {
+                  [this, caller, last_resort = request.last_resort](const Result<Journal::EntryId>& entry) {
                     if (!entry) return caller.refuse(entry.error());
                     journal_.release(*entry);
+                    // That room is for handing over the ledgers that it has.
+                    if (journal_.is_on_reserve() && !last_resort)
+                      return caller.refuse({Code::kUnavailable, "the helper's disk is full"});
                     caller.reply(NoReply{});
                   });
 }

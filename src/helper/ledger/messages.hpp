@@ -101,8 +101,9 @@ struct LedgerState {
   std::optional<Nominee> accepted;
   std::set<Incarnation> living;  // The members that keep their leases, by this one's copy of etcd.
   std::optional<Digest> latest;  // To a seal: that in slot 0 of the last published step, if it knows.
+  bool may_lack_votes = false;   // To a seal: its disk failed to read a part of its journal.
   MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem, visits, last, newest,
-                 incarnation, promised, accepted, living, latest)
+                 incarnation, promised, accepted, living, latest, may_lack_votes)
 };
 
 // One place for each member of an epoch; empty while it has not answered.
@@ -253,7 +254,8 @@ struct Recall {
   using Reply = std::vector<BlockDigest>;
   StepName step;
   std::vector<Slot> slots;
-  MSGPACK_DEFINE(step, slots)
+  std::vector<BlockDigest> read;  // Or all of the step's, from the store, for it to remember.
+  MSGPACK_DEFINE(step, slots, read)
 };
 
 }  // namespace tp

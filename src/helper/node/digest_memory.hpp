@@ -40,6 +40,14 @@ class DigestMemory {
     if (known.first <= step.step) known = {step.step, first};
   }
   void forget_latest(const RunId& run) { latest_.erase(run); }
+  void forget(const RunId& run) {
+    forget_latest(run);
+    const auto first = steps_.lower_bound({run, 0});
+    if (first == steps_.end() || first->first.run != run) return;
+    std::erase_if(by_age_, [&](Steps::iterator step) { return step->first.run == run; });
+    for (auto step = first; step != steps_.end() && step->first.run == run; step = steps_.erase(step))
+      weight_ -= step->second.size() + kWeightOfStep;
+  }
   [[nodiscard]] std::optional<Digest> latest(const StepName& step) const {
     const auto known = latest_.find(step.run);
     if (known == latest_.end() || known->second.first != step.step) return std::nullopt;

@@ -33,8 +33,9 @@ struct HelperEntry {
   uint64_t store =
       0;  // A hash of the ids of the store that it, or else a former one, was last proved to have.
   uint64_t staging_bytes = 0;  // Its limit, or 0 if that is unknown.
+  std::string store_location;  // Of `store`.
   MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version, anchor, former, awaited, store,
-                 staging_bytes)
+                 staging_bytes, store_location)
 
   // The entry may be from a backup, and older than a member that has its id.
   [[nodiscard]] bool gives_up(Incarnation member) const {

@@ -34,6 +34,8 @@ class WatchedJournal final : public Journal {
   void release(EntryId entry) override { journal_.release(entry); }
   [[nodiscard]] uint64_t footprint() const override { return journal_.footprint(); }
   [[nodiscard]] uint64_t room_on_disk() override { return journal_.room_on_disk(); }
+  [[nodiscard]] bool has_unread_parts() const override { return journal_.has_unread_parts(); }
+  [[nodiscard]] bool is_on_reserve() const override { return journal_.is_on_reserve(); }
 
  private:
   Journal& journal_;

@@ -34,7 +34,14 @@ Task<Result<Digests>> recall_digests(Node& node, RunRef run, StepIndex step, std
     co_return digests;
   }
   node.count("commit_answered_from_manifest");
-  co_return co_await node.in_store(Lane::kControl, read_digests, run, step);
+  Result<Digests> stored = co_await node.in_store(Lane::kControl, read_digests, run, step);
+  // In a slow store this answer comes too late, and so would that to every retry.
+  if (stored && stored->size() <= DigestMemory::kWidestStep) {
+    Recall news{request.step};
+    for (const auto& [slot, digest] : *stored) news.read.push_back({slot, digest});
+    for (const Identity& member : ledger.members) node.ask(member.address, news, kRecallPatience, answers);
+  }
+  co_return stored;
 }
 
 }  // namespace tp

@@ -7,6 +7,7 @@
 #include "common/store/identity.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/open.hpp"
+#include "common/store/original.hpp"
 
 namespace tp {
 namespace {
@@ -69,22 +70,6 @@ bool went_with_folder(const ServedStore& served, const fs::path& folder, const s
          way == fs::weakly_canonical(location, unknown).lexically_relative(folder);
 }
 
-// Only a new file tells a copy from another way to the same store.
-Result<bool> was_left_behind(const ServedStore& served, Store& store) {
-  const Result<std::unique_ptr<Store>> former = open_store(served.location, StoreAge::kMustExist);
-  if (!former || join_ids(**former, read_store_id) != served.identity) return false;
-  const std::string key = ".probe-" + random_name();
-  const std::vector<Store*> parts = store.parts();
-  for (size_t i = 0; i < parts.size(); ++i) {
-    if (const Result<> left = parts[i]->put(key, {}); !left) return fail(left.error());
-    const Result<Buffer> found = (*former)->parts().at(i)->read_all(key);
-    std::ignore = parts[i]->remove(key);
-    if (!found && found.error().code == Code::kNotFound) return true;
-    if (!found) return fail(found.error());
-  }
-  return false;
-}
-
 }  // namespace
 
 // A pool may get a new key, or another etcd, but is not known again after both at once.
@@ -118,7 +103,7 @@ Result<> check_folders_store(const fs::path& folder, const std::string& location
                 folder.string(), served->location);
   }
   if (is_in_place || went_with_folder(*served, folder, location)) return {};
-  return was_left_behind(*served, store).and_then([&](bool is_copy) -> Result<> {
+  return has_original_at(store, served->location).and_then([&](bool is_copy) -> Result<> {
     if (!is_copy) return {};
     return fail(Code::kConflict,
                 "it is a copy of {}, for which {} may hold saved blocks. Use that store, or move it away if "

@@ -1,0 +1,11 @@
+# Votes that could not be read were dropped
+
+**Found by** the tester of the core. Reads of a shared disk failed for a while as a killed pool started. The ledger went on without the votes that no member had read, and their blocks were saved again with other values.
+
+**Cause.** A journal takes an unreadable page for damage, and told nobody. The copy counted as a restarted one, of which a handover takes any number for whole.
+
+**Fix.** A member that knows of unread pages or entries says so to the seal, and counts as a wiped one. So a ledger goes on with as many of those as it bears failures, and otherwise waits.
+
+**Test.** `test_a_ledger_waits_for_votes_that_could_not_be_read` in `tests/faults/test_ailing_members.py`.
+
+**Cost.** Such helpers must be restarted, since a journal is read only at its start.

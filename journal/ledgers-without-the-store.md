@@ -1,0 +1,16 @@
+# What a ledger cannot do without the store
+
+Each of these waits, or errs, only while the store is down. For each there are two histories that the helpers cannot tell apart, and that call for different answers.
+
+| Case | One history | The other |
+|---|---|---|
+| All members restart | They lost power | The killed pool's folders were copied, and the copy has gone on. Or they were forgotten, the run went on, and etcd was then restored |
+| A new run | The name is free | Another pool on that store has the name, or this one had, and has published other values under it |
+| An idle run | It is as it was parked | Another pool has resumed it |
+| A job opens a live run | It is a late rank, whose sends must go on | The folder was removed, and the job is run again |
+
+In the first three, going on would acknowledge blocks that can never be published, so the pool waits. In the last, waiting would break a promise to every job, so the pool goes on, and [keeps the blocks aside](bugs/open-joined-a-removed-run.md).
+
+**Tried.** A driver that does not read the store after a restart is the planted bug `driver_does_not_read_the_store`, which `simulate --restored` catches.
+
+**Considered.** Each helper could sync a list of its live copies, so that released entries cannot pass for one. That rules out the commonest second history, a parked ledger that comes back from the journals, but neither of the two above.

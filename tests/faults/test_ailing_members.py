@@ -1,0 +1,67 @@
+"""A killed pool starts on disks that are full, or fail to read."""
+
+import contextlib
+import os
+import subprocess
+
+import pytest
+
+import tidepool
+from faults.test_space import fill, small_disk
+from support.build import TIDEPOOL
+from support.cluster import SEEDS, Cluster
+from support.processes import wait_until
+from support.small_run import EDGE, assert_published, field_at, open_run, save
+
+
+@pytest.fixture
+def disk(tmp_path):
+    (tmp_path / "site").mkdir()
+    yield from small_disk(tmp_path / "site" / "s3", "16m")
+
+
+def test_a_killed_pool_goes_on_although_a_members_disk_is_full(disk):
+    with contextlib.closing(Cluster(disk.parent)) as cluster:
+        cluster.start(*SEEDS)
+        run = open_run(cluster.file, run="r")
+        save(run, 0, [0])
+        for step in 0, 1:
+            cluster.kill()
+            for record in disk.glob("records/*"):  # Its start could free their room.
+                record.unlink()
+            fill(disk / f"filler{step}")
+            cluster.start(*SEEDS, "n1")
+            save(run, step)
+            assert_published(cluster.store, list(range(step + 1)))
+
+
+def start_with_read_errors(cluster, name):
+    """Its first read of its votes fails, and so does that of their sixth page."""
+    only = [word for file in (cluster.dir / name / "votes").glob("*.seg") for word in ("-P", file)]
+    with open(cluster.dir / f"{name}.log", "a") as log:
+        cluster.processes[name] = subprocess.Popen(
+            ["strace", "-D", "-o", os.devnull, *only, "-e", "inject=pread64:error=EIO:when=1..7+6", TIDEPOOL,
+             "helper", cluster.file, "--dir", cluster.dir / name, "--domain", name, "--id", name,
+             "--listen", f"127.0.0.1:{cluster.ports[name]}"], stdout=log, stderr=log)
+    wait_until(lambda: cluster.serves(name))
+    assert "cannot read 1 pages" in (cluster.dir / f"{name}.log").read_text()
+
+
+def test_a_ledger_waits_for_votes_that_could_not_be_read(tmp_path):
+    steps = list(range(8))
+    with contextlib.closing(Cluster(tmp_path / "site")) as cluster:
+        cluster.start(*SEEDS)
+        run = open_run(cluster.file, run="r")
+        for step in steps:
+            save(run, step, [0])
+        cluster.kill()
+        for name in SEEDS:
+            start_with_read_errors(cluster, name)
+        block = (0, "rho", 1, (EDGE, 0, 0), field_at(0)[EDGE:2 * EDGE])
+        assert [run.send(*block) for _ in range(3)] == [tidepool.Outcome.BUSY] * 3
+        cluster.kill()
+        start_with_read_errors(cluster, "s1")
+        cluster.start("s2", "s3")
+        for step in steps:
+            save(run, step, [1, 2, 3])
+        assert_published(cluster.store, steps)
