@@ -6,6 +6,8 @@
 
 **Fix.** A member that knows of unread pages or entries says so to the seal, and counts as a wiped one. So a ledger goes on with as many of those as it bears failures, and otherwise waits.
 
-**Test.** `test_a_ledger_waits_for_votes_that_could_not_be_read` in `tests/faults/test_ailing_members.py`.
+Records were passed over likewise, and a drain then ended with status 0, which lets the folder go. It now passes on what it has, and ends with an error.
+
+**Tests.** `test_a_ledger_waits_for_votes_that_could_not_be_read` and `test_a_folder_with_records_that_could_not_be_read_is_not_given_up` in `tests/faults/test_ailing_members.py`.
 
 **Cost.** Such helpers must be restarted, since a journal is read only at its start.

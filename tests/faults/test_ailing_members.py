@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 
 import pytest
@@ -35,14 +36,16 @@ def test_a_killed_pool_goes_on_although_a_members_disk_is_full(disk):
             assert_published(cluster.store, list(range(step + 1)))
 
 
-def start_with_read_errors(cluster, name):
-    """Its first read of its votes fails, and so does that of their sixth page."""
-    only = [word for file in (cluster.dir / name / "votes").glob("*.seg") for word in ("-P", file)]
+def start_with_read_errors(cluster, name, journal="votes"):
+    """The sixth page of that journal fails to read."""
+    first = 3 if journal == "votes" else 1  # Votes are first searched for an earlier release's.
+    errors = f"inject=pread64:error=EIO:when={first}..{first + 6}+6"
+    only = [word for file in (cluster.dir / name / journal).glob("*.seg") for word in ("-P", file)]
     with open(cluster.dir / f"{name}.log", "a") as log:
         cluster.processes[name] = subprocess.Popen(
-            ["strace", "-D", "-o", os.devnull, *only, "-e", "inject=pread64:error=EIO:when=1..7+6", TIDEPOOL,
+            ["strace", "-D", "-o", os.devnull, *only, "-e", errors, TIDEPOOL,
              "helper", cluster.file, "--dir", cluster.dir / name, "--domain", name, "--id", name,
-             "--listen", f"127.0.0.1:{cluster.ports[name]}"], stdout=log, stderr=log)
+             "--listen", f"127.0.0.1:{cluster.ports[name]}"], stderr=log)
     wait_until(lambda: cluster.serves(name))
     assert "cannot read 1 pages" in (cluster.dir / f"{name}.log").read_text()
 
@@ -65,3 +68,19 @@ def test_a_ledger_waits_for_votes_that_could_not_be_read(tmp_path):
         for step in steps:
             save(run, step, [1, 2, 3])
         assert_published(cluster.store, steps)
+
+
+def test_a_folder_with_records_that_could_not_be_read_is_not_given_up(tmp_path):
+    steps = list(range(8))
+    with contextlib.closing(Cluster(tmp_path / "site")) as cluster:
+        cluster.start("s1", "s2")
+        run = open_run(cluster.file, run="r")
+        for step in steps:
+            save(run, step, [0])
+        cluster.kill()
+        start_with_read_errors(cluster, "s1", "records")
+        cluster.start("s2", "s3", "n1")
+        cluster.signal(signal.SIGTERM, "s1")
+        assert cluster.processes["s1"].wait(60) != 0
+        cluster.start("s1")
+        cluster.drain("s1")

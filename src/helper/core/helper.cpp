@@ -174,6 +174,11 @@ class Helper::Parts {
                       "folders, end the other helper, and drain first this folder and then that one",
                       node_.self.id)};
     }
+    if (depot_.has_unread_records()) {
+      refusal_ = {Code::kUnavailable,
+                  "some records could not be read at the start, and may be the only copies of saved blocks. "
+                  "Keep the folder, and start a helper in it again"};
+    }
     members_.close();
     co_await membership_.leave();
     node_.count("drained");

@@ -1,1 +1,1 @@
-tidepool_module(disk tp_env tp_store)
+tidepool_module(disk tp_env tp_store spdlog::spdlog)

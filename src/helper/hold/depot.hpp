@@ -45,6 +45,7 @@ class Depot {
   void drain();
   // What keeps a draining helper from leaving, or null.
   [[nodiscard]] const char* drain_obstacle() const;
+  [[nodiscard]] bool has_unread_records() const { return holdings_.has_unread_records(); }
 
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
   [[nodiscard]] const Stripes& stripes() const { return stripes_; }

@@ -187,6 +187,11 @@ Task<> Holdings::recover(Stripes& stripes, std::function<void(const HeldRef&)> f
   const std::vector<Journal::EntryId> entries = journal_.recovered();
   for (const Journal::EntryId entry : entries) {
     const Result<Buffer> bytes = co_await read_entry(node_.loop, journal_, entry);
+    if (!bytes && bytes.error().code == Code::kUnavailable) {
+      spdlog::error("{}; the record is kept for the next start", bytes.error().message);
+      has_unread_records_ = true;
+      continue;
+    }
     if (bytes && is_stripe(bytes->span())) {
       stripes.recover(entry, *bytes);
       continue;

@@ -98,6 +98,7 @@ class Holdings {
   Task<> recover(Stripes& stripes, std::function<void(const HeldRef&)> found);
 
   [[nodiscard]] bool recovered() const { return recovered_; }
+  [[nodiscard]] bool has_unread_records() const { return has_unread_records_ || journal_.has_unread_parts(); }
   [[nodiscard]] const std::map<StepName, Batch>& batches() const { return batches_; }
   [[nodiscard]] std::vector<StepName> steps() const;
   [[nodiscard]] std::vector<HeldRef> of(const StepName& step) const;
@@ -162,6 +163,7 @@ class Holdings {
   uint64_t disk_limit_;
   uint64_t cache_limit_;
   bool recovered_ = false;
+  bool has_unread_records_ = false;
   Instant refuses_until_ = Instant::min();
   size_t count_ = 0;
   uint64_t held_bytes_ = 0;

@@ -85,7 +85,7 @@ Task<> Members::recover() {
 
 Task<> Members::recover_entry(Journal::EntryId entry) {
   const Result<Buffer> bytes = co_await read_entry(node_.loop, journal_, entry);
-  if (!bytes && !is_damage(bytes.error())) {
+  if (!bytes && bytes.error().code == Code::kUnavailable) {
     spdlog::error("{}; the entry is kept for the next start", bytes.error().message);
     has_unread_entries_ = true;
     co_return;
