@@ -7,4 +7,4 @@
 | A token's `expire` is carried out twice | [Fixed before](bugs/late-order-hit-the-next-run.md). The same for `share` was [a bug](bugs/late-share-brought-a-reader-back.md) |
 | `adopt` drops a rule; a damaged read skips a window; anyone can lock `command.lock` | Fixed before: [1](bugs/adopt-dropped-the-rule.md), [2](bugs/damaged-manifest-skipped-a-window.md), [3](bugs/command-lock-was-readable.md) |
 | A send waits 1 s for each silent accountant | No longer so. With two of seven helpers paused, both accountants, the longest of 20 sends from 10 to 15 MiB of a quota of 16 took 0.31 s (one run) |
-| "The store is full" lingers in `status` | Not reproduced. It was gone 3 s after a full folder store was enlarged, for a complete run and for one with a gap |
+| "The store is full" lingers in `status` | Not reproduced. It was gone 3 s after a full folder store was enlarged, for a complete run and for one with a gap. But a second holder's error did [linger](bugs/full-store-was-taken-for-down.md) |

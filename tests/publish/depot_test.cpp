@@ -331,6 +331,16 @@ TEST_F(Holding, AStoreThatHasBeenFullGetsNoSecondPackOfABlockThatComesAgain) {
   EXPECT_EQ(first.depot.held_bytes() + second.depot.held_bytes(), 0);
 }
 
+TEST_F(Holding, ASecondHolderThatFindsTheStoreFullDoesNotTakeItForDown) {
+  const sim::Undo full = world.files.full.impose();
+  stage(0, 1);
+  first.node.rpc.call(first.node.peers.link(second.node.self.address),
+                      Flush{step, {0}, second.node.self.id, Need::kAwaited}, {},
+                      [](const Result<NoReply>& answer) { EXPECT_FALSE(answer); });
+  world.scheduler.run_for(1s);
+  EXPECT_FALSE(second.depot.store_is_down());
+}
+
 TEST_F(Holding, AFullStoreIsForgottenOnceOthersHaveStoredWhatWaited) {
   std::optional<sim::Undo> full(world.files.full.impose());
   stage(0, 1);
