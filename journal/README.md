@@ -54,6 +54,8 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 
 - [One judge for a run's ledger](one-judge.md)
 - [A drain beside a dead member](drain-beside-a-dead-member.md)
+- [Leads on ledgers, etcd and identities](leads-ledgers.md)
+- [What a ledger cannot do without the store](ledgers-without-the-store.md)
 - [Copying a ledger before it is sealed](copy-before-the-seal.md)
 - [Whole steps in the ledger](whole-steps-in-the-ledger.md)
 - [Why a gap holds up later steps, and why open steps are limited](steps-behind-a-gap.md)
