@@ -12,4 +12,4 @@
 
 **A namesake counted as a tie,** since runs of those releases have no random uid. It no longer does if it has published fewer steps than the copies say, or is at rest without their blocks.
 Two pools that were both killed, with empty etcds and runs that agree so far, can have identical stores, so no rule tells them apart. The old votes are therefore moved to `earlier-votes/`, and the mistake can be undone.
-The tests are `test_a_namesake_at_rest_does_not_make_a_store_the_folders_own` and `test_a_migration_to_the_wrong_store_can_be_undone`.
+The tests are `test_a_shorter_namesake_does_not_make_a_store_the_folders_own` and `test_a_migration_to_the_wrong_store_can_be_undone`.

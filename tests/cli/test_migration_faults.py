@@ -87,12 +87,12 @@ def test_a_repeat_without_some_folders_leaves_one_ledger(resumed, tmp_path):
     assert_is_whole(resumed)
 
 
-@pytest.mark.parametrize("release", ["e6803db", "cbc8131"])
-def test_a_namesake_at_rest_does_not_make_a_store_the_folders_own(tmp_path, release):
+@pytest.mark.parametrize("story", ["stopped", "killed"])
+def test_a_shorter_namesake_does_not_make_a_store_the_folders_own(killed, tmp_path, story):
     (tmp_path / "other").mkdir()
-    with (unpacked(tmp_path, "complete", "cbc8131") as cluster,
-          unpacked(tmp_path / "other", "stopped", release) as other):
-        assert "their own pool's file" in other.refusal("migrate", *(cluster.dir / name for name in OLD))
+    with unpacked(tmp_path / "other", story, "e6803db") as other:
+        shutil.rmtree(other.store / "jet/r/manifests")
+        assert "their own pool's file" in other.refusal("migrate", *(killed.dir / name for name in OLD))
 
 
 def test_a_migration_to_the_wrong_store_can_be_undone(killed, tmp_path):
