@@ -111,6 +111,7 @@ adios2::StepStatus Input::next(double timeout_s, std::optional<tidepool::Step>& 
   }
   look_for_restart();
   while (!step) {
+    run_of_step_ = listed_.empty() ? run_name_ : listed_.front().second;
     if (!listed_.empty()) {
       step = take_listed();
       continue;

@@ -16,6 +16,8 @@ class Input {
 
   // Sets `step` if the status is OK. A negative timeout is none.
   adios2::StepStatus next(double timeout_s, std::optional<tidepool::Step>& step);
+  // Of the step that it gave last.
+  [[nodiscard]] const std::string& run_of_step() const { return run_of_step_; }
   // Of the published steps that next() has yet to give.
   size_t count_ahead(std::optional<tidepool::Step>& last);
 
@@ -33,6 +35,7 @@ class Input {
   double open_timeout_s_;
   std::chrono::steady_clock::time_point opened_ = std::chrono::steady_clock::now();
   std::string run_name_;
+  std::string run_of_step_;
   std::optional<tidepool::Run> run_;
   std::deque<std::pair<int64_t, std::string>> listed_;  // Of the timeline, when it was last listed.
   int64_t from_ = INT64_MIN;

@@ -117,6 +117,12 @@ class Reader final : public Engine {
     steps_ = steps_through(*step, steps_ + 1);
     remove_variables();
     StoredAttributes attributes = attributes_in(*step);
+    // As in BP5, they outlast an append. Within a run, only a dispute takes one away.
+    const bool is_same_run = std::exchange(defining_run_, input().run_of_step()) == input().run_of_step();
+    for (const auto& [name, value] : defined_.of_run) {
+      if (is_same_run && !attributes.of_run.contains(name))
+        m_IO.RemoveAttribute(noted(defined_.notes, "attribute", {name}).name);
+    }
     for (const auto& [name, value] : attributes.of_run) {
       const auto known = defined_.of_run.find(name);
       if (known == defined_.of_run.end() || known->second != value ||
@@ -204,6 +210,7 @@ class Reader final : public Engine {
   mutable std::optional<Input> input_;
   std::unique_ptr<Catalog> catalog_;
   StoredAttributes defined_;
+  std::string defining_run_;
   size_t steps_ = 0;
   bool is_in_step_ = false;
 };

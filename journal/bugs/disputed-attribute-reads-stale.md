@@ -5,7 +5,7 @@
 **Cause.** A disputed attribute changes nothing, and attributes last.
 
 **Fix.** A dispute is a change too: the step stores a *withdrawal*, a value that no writer may give, so layers merge as before. It also hides a declared attribute.
-A repeated value that the store has lost is withdrawn likewise. A run of windows had the same fault, so a window withdraws what its steps no longer have.
+A repeated value that the store has lost is withdrawn likewise. A run of windows had the same fault, so a window withdraws what its steps no longer have. The ADIOS2 reader takes it out of its IO.
 
 A `scale_factor` or `missing_value` that has gone needs no new rule. xarray and the exports already refuse steps that differ in one.
 

@@ -328,3 +328,6 @@ with adios2.Stream(io, "stale.bp", "w", MPI.COMM_WORLD) as file:
         file.write_attribute("now", str(file.current_step() * (1 + MPI.COMM_WORLD.rank)))
 """, ranks=2, check=False)
     assert "now" not in published(site.pool, "stale", 1).attributes
+    assert site.python("""
+with adios2.Stream(io, "stale.bp", "r") as file:
+    print(*("now" in file.available_attributes() for _ in file.steps(2)))""").stdout == "True False\n"
