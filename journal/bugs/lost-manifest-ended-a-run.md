@@ -11,3 +11,7 @@ A run with manifests, steps or snapshots and no declaration is `Corrupt`, for he
 **Tests.** `tests/reader/damage_test.cpp` and `Results.ALostDeclarationIsNeitherAnAbsentRunNorDeclaredAnew`. An older test had required the list to stop at a gap, and went.
 
 **Cost.** Up to four more requests for a list of steps. The store alone cannot show that an open run's newest manifest is lost, until a later one is there.
+
+**Tried for that, and not kept.** The assembler wrote the count of steps to one file after each manifest, and readers read it first. The loss then showed. But opening a run took one request more than the six cases of `test_a_named_run_opens_without_a_look_at_the_others` allow, and each step took another write.
+With the count in a file's name, the listing that readers already make would show it. That takes a write and a removal for each step, and was not built. Either way, a copy of a running run that takes the count after the manifests would read as damaged.
+`test_the_loss_of_an_open_run_s_newest_manifest_shows` is expected to fail.
