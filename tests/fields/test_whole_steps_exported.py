@@ -58,7 +58,7 @@ def test_fields_scalars_and_texts_that_come_and_go(write, tmp_path):
         assert dataset["n"].attrs["seen"] == 7
     images = read_series(tmp_path / f"vtk/{path.name}.pvd")
     notes = images[1].GetFieldData()
-    assert list(images) == [1, 3.5]
+    assert list(images) == [-1.5, 1, 3.5] and images[-1.5].GetNumberOfPoints() == 0
     assert [notes.GetAbstractArray(key).GetValue(0) for key in ("dt", "phase", "n.seen")] == [0.5, "ππ", 2]
 
 
