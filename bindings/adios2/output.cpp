@@ -58,7 +58,9 @@ std::optional<tidepool::Simulation> join(const tidepool::Pool& pool, tidepool::D
     run.attributes = is_marked ? tidepool::Attributes{{kModeAttribute, "Write"}} : tidepool::Attributes();
     try {
       const tidepool::Simulation simulation = pool.open(run);
-      return tidepool_engine_was_finished(simulation.handle()) ? std::nullopt : std::optional(simulation);
+      if (tidepool_engine_was_finished(simulation.handle())) return std::nullopt;
+      if (run.writers > 1) tidepool::check(tidepool_engine_leave_if_superseded(simulation.handle()));
+      return simulation;
     } catch (const tidepool::Error& error) {
       if (error.status() != TIDEPOOL_CONFLICT && error.status() != TIDEPOOL_CLOSED) throw;
     }

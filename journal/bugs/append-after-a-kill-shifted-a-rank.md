@@ -8,9 +8,12 @@
 
 **Fix.** Before it opens a run, an appending job of several ranks asks for the newest one with a complete step, and takes the name after it.
 
+**A bug that this caused.** The killed run stayed open, and the tester of the fix found that a later job wrote into it, out of readers' sight. A rank that finds its own steps in a run now passes it over if a later run has any.
+
 **Test.** `test_an_append_after_a_kill_keeps_its_ranks_in_step`.
 
 **Cost.** Two or three more calls at a process's first append.
 
 **Left.** With `Finish=false`, programs go on with one open run on purpose, and a job that died in its first step leaves no complete one. A rank cannot tell its living peers' endings from a dead job's.
+A job that writes anew still joins a killed run that is the newest, and gets an error unless it repeats that run's steps.
 `test_also_if_its_runs_are_left_open` is expected to fail.

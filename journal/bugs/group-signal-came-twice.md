@@ -8,7 +8,7 @@ So an idle `cat` stands in the group with all signals blocked, and a signal that
 A sender that signals `tidepool run` first and the others afterwards, as Slurm, systemd and `timeout` do, still reached the job twice. The command now gives the `cat` half a second to get the signal.
 It holds its own in their order meanwhile. At first it left them pending, which a tester found to merge and reorder them.
 
-A tester of launches found that `scancel --signal` still reached a job twice if it had a group of its own, since the `cat` could not tell a signal for the group from one for each process. A second `cat` stands in its own group, and speaks for such a job.
+A tester of launches found that `scancel --signal` still reached a job twice if it had a group of its own, since the `cat` could not tell a signal for the group from one for each process. A second `cat` stands in its own group, and speaks for such a job. The tester of that fix found that it swallowed a signal for the session if the job had left that too, so a third has its own session (`test_and_one_for_each_process_of_the_command_s_session`).
 
 The same tester found two signals that were lost. One for only the command's children stayed pending in the `cat`, and cancelled the next, however much later. It is now forgotten after half a second.
 And Ctrl-C was ignored while `system` asked `ompi_info`, which `popen` does now. The tests are `test_a_signal_that_has_left_the_command_out_does_not_cancel_a_later_one` and `test_an_interrupt_before_the_job_starts_ends_the_command`.

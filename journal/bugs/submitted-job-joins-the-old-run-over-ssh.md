@@ -25,6 +25,8 @@ A tester found that Open MPI 4 then aborts if the user gives `mca_base_env_list`
 | The command, or a script among its words | Nothing is forwarded, so that job keeps the first bug |
 | A file that the script reads, or a module | Open MPI still aborts. The forwarding stays, since the first bug lost data |
 
+The tester of that fix found that any program's `--tune` ended the forwarding. It now counts only after a launcher, and not for a file that has no `-x` (`test_another_program_s_option_is_not_taken_for_a_tune_file`).
+
 No other way was found to carry a variable from `mpirun`'s environment through ssh:
 
 | Way | Why not |

@@ -260,6 +260,15 @@ os._exit(0)""", ranks=2, check=False)
 
 def test_an_append_after_a_kill_keeps_its_ranks_in_step(site):
     assert steps_after_kills(site, "killed", 3) == [[number] * 2 for number in range(6)]
+    site.pool.run("close", "killed", "--run", "case.3")
+    again = site.run(TIDEPOOL, "run", "--", site.adios2 / "bin/mpiexec", "-n", 2, site.adios2 / "bin/python",
+                     "-c", """import adios2, numpy as np
+from mpi4py import MPI
+adios = adios2.Adios("adios2.xml", MPI.COMM_WORLD)
+with adios2.Stream(adios.declare_io("output"), "killed.bp", "w", MPI.COMM_WORLD) as file:
+    file.write("n", np.array([9]), [2], [MPI.COMM_WORLD.rank], [1])""")
+    assert "tidepool" not in again.stderr
+    assert [values.tolist() for values in values_in(site, "killed", 0)] == [[9, 9]]
 
 
 @open_bug("a run that was left open on purpose looks the same")

@@ -195,14 +195,14 @@ def test_a_batch_system_s_signal_reaches_the_job(sent):
         assert running.wait(timeout=60) == 9
 
 
-# Names each signal that it gets, and ends with SIGUSR2. With an argument it leaves its process group.
+# Names each signal that it gets, and ends with SIGUSR2. With an argument it leaves its group or session.
 LISTENER = """
 import os, signal, sys
 awaited = {signal.SIGINT, signal.SIGUSR1, signal.SIGUSR2}
 signal.pthread_sigmask(signal.SIG_BLOCK, awaited)
 signal.alarm(60)
 if sys.argv[1:]:
-    os.setpgrp()
+    os.setsid() if sys.argv[1] == "detaches" else os.setpgrp()
 print(flush=True)
 while (got := signal.sigwait(awaited)) != signal.SIGUSR2:
     print(got.name, flush=True)
@@ -235,12 +235,12 @@ def test_a_signal_to_the_process_group_reaches_the_job_once(sent, leaves):
 
 
 def children_of(pid):
-    """The job, and then the two processes that stand by."""
-    def all_three():
+    """The job, and then the three processes that stand by."""
+    def all_four():
         children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-        return len(children) == 3 and [int(child) for child in children]
+        return len(children) == 4 and [int(child) for child in children]
 
-    return wait_until(all_three, what="the command's children")
+    return wait_until(all_four, what="the command's children")
 
 
 def heard_again(then, *arguments):
@@ -267,6 +267,11 @@ def test_so_does_one_that_is_sent_to_the_command_first(then):
 
 def test_and_one_for_each_process_if_the_job_has_left_the_group():
     assert heard_again(lambda _, children: children, "leaves") == ""
+
+
+@pytest.mark.parametrize("way", ["leaves", "detaches"])
+def test_and_one_for_each_process_of_the_command_s_session(way):
+    assert heard_again(lambda ours, children: [pid for pid in children if os.getsid(pid) == ours], way) == ""
 
 
 def test_a_signal_that_has_left_the_command_out_does_not_cancel_a_later_one():
@@ -327,6 +332,13 @@ def test_also_by_a_script(tmp_path, option):
     (tmp_path / "job.tune").write_text("-x A=1\n")
     (tmp_path / "job").write_text(f"{shlex.join(OPEN_MPI)} {option} -n 1 printenv A")
     assert job(*judged(), "sh", tmp_path / "job").stdout == "1\n"
+
+
+def test_another_program_s_option_is_not_taken_for_a_tune_file(tmp_path):
+    (tmp_path / "grid.in").write_text("cells 8")
+    (tmp_path / "job").write_text(f""": mesher --tune none
+{shlex.join(map(str, through_ssh(tmp_path)))} -n 2 sh -c 'printenv TIDEPOOL_RUN' --tune {tmp_path}/grid.in""")
+    assert len(job(*judged(), "sh", tmp_path / "job").stdout.split()) == 2
 
 
 @open_bug("Open MPI 4 takes only one list")

@@ -93,6 +93,18 @@ tidepool_status tidepool_engine_step_after(tidepool_sim* sim, const char* run, d
   });
 }
 
+tidepool_status tidepool_engine_leave_if_superseded(tidepool_sim* sim) {
+  return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) -> tp::Result<> {
+    if (!writer.has_ended_steps(sim->run)) return {};
+    const tp::RunId& id = sim->run.declaration.id;
+    const auto ends = tp::capi::list_ends(writer, {id.name, id.run}, writer.open_timeout());
+    if (!ends) return tp::fail(ends.error());
+    if (ends->empty() || ends->back().id.run == id.run) return {};
+    writer.disown(sim->run);
+    return tp::fail(tp::Code::kClosed, "a later run has superseded {}", to_string(id));
+  });
+}
+
 tidepool_status tidepool_engine_last_run(tidepool_pool* pool, const char* name, const char** run) {
   return tp::capi::with_writer(pool, [&](tp::Writer& writer) {
     const tp::ListRunEnds request{.name = name, .may_be_new = true};

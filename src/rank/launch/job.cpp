@@ -55,6 +55,10 @@ void add_forwarding(std::map<std::string, std::string>& variables, const Surroun
                                        kBatchVariable, kRunVariable);
 }
 
+std::string name_of_note(const OpenedRun& opened) {
+  return fmt::format("{:016x}", checksum(bytes_of(serialize(opened))));
+}
+
 }  // namespace
 
 std::map<std::string, std::string> job_variables(const std::string& run, const std::filesystem::path& notes,
@@ -83,13 +87,18 @@ GivenRun given_run(const Surroundings& surroundings) {
 bool note_opened_run(const OpenedRun& opened, const Surroundings& surroundings) {
   const std::filesystem::path notes = surroundings.text(kNotesVariable);
   const std::string bytes = serialize(opened);
-  const std::filesystem::path note = notes / fmt::format("{:016x}", checksum(bytes_of(bytes)));
+  const std::filesystem::path note = notes / name_of_note(opened);
   std::error_code ignored;
   if (!notes.empty() && std::filesystem::exists(note, ignored)) return true;
   const std::filesystem::path draft = notes / fmt::format("{:x}-{}.draft", surroundings.process, gettid());
   const bool is_noted = !notes.empty() && std::ofstream(draft) << bytes << std::flush &&
                         std::rename(draft.c_str(), note.c_str()) == 0;
   return is_noted || surroundings.text(kJobVariable).starts_with(opened.run.run + '@');
+}
+
+void forget_opened_run(const OpenedRun& opened, const Surroundings& surroundings) {
+  const std::filesystem::path notes = surroundings.text(kNotesVariable);
+  if (std::error_code ignored; !notes.empty()) std::filesystem::remove(notes / name_of_note(opened), ignored);
 }
 
 std::vector<OpenedRun> read_opened_runs(const std::filesystem::path& notes) {

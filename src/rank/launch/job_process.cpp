@@ -27,7 +27,11 @@ constexpr int kLookPeriodMs = 5;
 constexpr int kIdleLookPeriodMs = 200;
 constexpr std::array kAwaited{SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIGXCPU, SIGCHLD};
 
-enum class Group : uint8_t { kOurs, kItsOwn };
+enum class Group : uint8_t {
+  kOurs = 0,
+  kItsOwn = POSIX_SPAWN_SETPGROUP,
+  kItsOwnSession = POSIX_SPAWN_SETSID
+};
 
 // It has these signals blocked.
 tl::expected<pid_t, std::error_code> start_in_group(std::vector<std::string> command, const sigset_t& blocked,
@@ -38,7 +42,7 @@ tl::expected<pid_t, std::error_code> start_in_group(std::vector<std::string> com
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setsigmask(&attributes, &blocked);
   posix_spawnattr_setflags(&attributes,
-                           POSIX_SPAWN_SETSIGMASK | (group == Group::kOurs ? 0 : POSIX_SPAWN_SETPGROUP));
+                           static_cast<int16_t>(POSIX_SPAWN_SETSIGMASK | static_cast<int>(group)));
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   if (input >= 0) posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
@@ -52,7 +56,7 @@ tl::expected<pid_t, std::error_code> start_in_group(std::vector<std::string> com
 
 // Nothing in a signal says whether it was sent to a process or to its group. So an idle process stands in the
 // group with every signal blocked, and what is pending there was sent to all. Linux signals a group from its
-// newest process to its oldest. One in a group of its own shows what was sent to each process.
+// newest process to its oldest. Others stand in for a job with a group or a session of its own.
 class Bystander {
  public:
   explicit Bystander(Group group) : group_(group) {
@@ -121,8 +125,7 @@ class Relay {
 
   void work(pid_t job) {
     for (const int each : kAwaited) take(each, job);
-    inside_.forget_old_signals();
-    outside_.forget_old_signals();
+    for (Bystander* each : {&inside_, &outside_, &detached_}) each->forget_old_signals();
     for (; !held_.empty() && held_.front().due <= std::chrono::steady_clock::now(); held_.pop_front())
       kill(job, held_.front().signal);
   }
@@ -138,7 +141,8 @@ class Relay {
     sigset_t signals;
     sigpending(&signals);
     if (sigismember(&signals, signal) != 1 && std::ranges::none_of(held_, is_same)) return;
-    Bystander& like_the_job = getpgid(job) == getpgrp() ? inside_ : outside_;
+    Bystander& apart = getsid(job) == getsid(0) ? outside_ : detached_;
+    Bystander& like_the_job = getpgid(job) == getpgrp() ? inside_ : apart;
     const bool is_for_all = signal != SIGCHLD && like_the_job.got(signal);
     sigemptyset(&signals);
     sigaddset(&signals, signal);
@@ -153,6 +157,7 @@ class Relay {
 
   Bystander inside_{Group::kOurs};
   Bystander outside_{Group::kItsOwn};
+  Bystander detached_{Group::kItsOwnSession};
   std::deque<Held> held_;
 };
 

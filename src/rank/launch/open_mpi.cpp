@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <memory>
@@ -53,12 +54,26 @@ std::string script_at(const std::string& path) {
   return text.find('\0') == std::string::npos ? text : "";
 }
 
+// A tune file that is not there yet, or whose name the script computes, may.
+bool may_have_variables(const std::string& tune_file) {
+  const std::string text = script_at(tune_file);
+  return text.empty() || text.find("-x") != std::string::npos;
+}
+
+// Other programs have an option --tune too, so it counts only after a launcher in the same command.
 bool gives_a_list(const std::string& text) {
-  std::istringstream words(text);
-  for (std::string word; words >> word;) {
-    const auto has = [&](const char* name) { return word.find(name) != std::string::npos; };
-    if (word == "-tune" || word == "--tune" || has("mca_base_env_list") || has("mca_base_envar_file_prefix"))
-      return true;
+  std::istringstream lines(text);
+  bool is_launch = false;
+  for (std::string line; std::getline(lines, line); is_launch &= line.ends_with('\\')) {
+    std::istringstream words(line);
+    for (std::string word; words >> word && !word.starts_with('#');) {
+      const auto has = [&](const char* name) { return strcasestr(word.c_str(), name) != nullptr; };
+      is_launch |= has("mpirun") || has("mpiexec") || has("orterun");
+      if (has("mca_base_env_list") || has("mca_base_envar_file_prefix")) return true;
+      if (is_launch && (word == "-tune" || word == "--tune") && words >> word && may_have_variables(word))
+        return true;
+      is_launch &= word.find_first_of(";|&") == std::string::npos;
+    }
   }
   return false;
 }
@@ -68,9 +83,9 @@ bool gives_a_list(const std::string& text) {
 std::map<std::string, std::string> open_mpi_4_forwarding(const std::vector<std::string>& names,
                                                          const Surroundings& surroundings,
                                                          const std::vector<std::string>& command) {
-  const auto has_own = [](const std::string& word) { return gives_a_list(word + ' ' + script_at(word)); };
-  if (std::ranges::any_of(command, has_own) || surroundings.has_any({"OMPI_MCA_mca_base_envar_file_prefix"}))
-    return {};
+  std::string text = fmt::to_string(fmt::join(command, " "));
+  for (const std::string& word : command) text += '\n' + script_at(word);
+  if (gives_a_list(text) || surroundings.has_any({"OMPI_MCA_mca_base_envar_file_prefix"})) return {};
   const auto [list, delimiter] = list_setting(surroundings);
   if (list.empty()) return {{kTuneList, fmt::to_string(fmt::join(names, ";"))}};
   return {{kUsersList, fmt::format("{}{}{}", list, delimiter, fmt::join(names, delimiter))}};

@@ -82,6 +82,10 @@ class Writer {
   Result<std::string> name_run(const std::string& simulation, const Launch& launch);
   // `launch` names the run.
   Result<Run*> open(Declaration declaration, Launch launch);
+  // For a run that it has opened and will not write to. The job does not answer for its gaps.
+  void disown(Run& run);
+  // Whether any seat that it has taken there has ended a step.
+  bool has_ended_steps(const Run& run);
   Result<SendReport> send(Run& run, const UserBlock& block);
   // `left`: for how long the caller will go on trying, in this call or later ones.
   Result<> put(Run& run, const UserBlock& block, Duration timeout, Duration left);
