@@ -144,13 +144,12 @@ def test_a_run_that_is_restored_as_it_was_while_open_gets_no_later_link(cluster)
     cluster.kill()
     restore(cluster)
     cluster.start(*HELPERS)
-    wait_until(lambda: len(list(cluster.store.glob("**/jet/r/epochs/0*"))) > 1, what="a later link, anywhere")
-    assert [int(link.name) for link in cluster.store.glob("jet/r/epochs/0*")] == [1]
     with job(cluster) as run:
-        for member in members:
-            cluster.run("forget", member, check=False)  # The third is one too many.
+        for member in members:  # The helper that is asked may have yet to hear of the run.
+            wait_until(lambda: cluster.run("forget", member, check=False).returncode == 0)
         save(run, 1)
     assert_published(cluster.store, [0, 1])
+    assert not {2, 3} & {int(link.name) for link in cluster.store.glob("jet/r/epochs/0*")}
 
 
 def test_a_resend_is_not_compared_with_the_abandoned_attempts_block(cluster):

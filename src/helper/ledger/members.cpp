@@ -70,9 +70,17 @@ Task<> Members::recover() {
   co_await side_by_side(node_.loop, entries.size(), kReadsAtOnce, recover_one);
   node_.count("ledgers_recovered", members_.size());
   recovered_ = true;
+  // A backup may be from before an opening's parking. None of its tombstones may then teach.
+  for (const std::shared_ptr<Member>& last : all()) {
+    if (!latest_of(*last).parked()) continue;
+    for (const std::shared_ptr<Member>& other : of_run(last->run())) {
+      if (other->life().is_over() && latest_of(*other).shares_opening(latest_of(*last)))
+        other->handle(member_event::Followed{&last->life()});
+    }
+  }
   for (const std::shared_ptr<Member>& member : all()) {
     const Epoch* known = member->standing() != Standing::kIntact ? member->decided() : nullptr;
-    if (known != nullptr && known->opening().is_resumption()) doubt(*member);
+    if (known != nullptr && (known->parked() || known->opening().is_resumption())) doubt(*member);
     if (const RunRef entry = node_.directory.run(member->run())) go_by(member->run(), entry->ledger);
   }
   for (const std::shared_ptr<Member>& member : all()) {
