@@ -14,4 +14,4 @@ A connection at first kept its name, so one that was taken just after the uplink
 
 **Test.** `test_a_rank_has_an_uplink_though_another_user_has_its_name` and `test_also_if_that_user_takes_it_as_the_rank_s_uplink_dies`.
 
-**Cost.** One listing of the machine's Unix sockets for each link to an uplink.
+**Cost.** One listing of the machine's Unix sockets for each link to an uplink, or for [a row of them](connections-listed-every-socket.md).

@@ -16,9 +16,13 @@
 #include <string>
 #include <vector>
 
+#include "common/base/per_thread.hpp"
+#include "common/env/loop.hpp"
+
 namespace tp::net {
 namespace {
 
+constexpr Duration kChoiceLasts = 100ms;
 constexpr int kSendBufferBytes = 2 << 20;  // The kernel lowers it to net.core.wmem_max.
 
 // Makes sockets that a forked child closes. With its copies, an uplink would not see the parent end.
@@ -111,10 +115,19 @@ std::set<std::string> others_addresses() {
 
 }  // namespace
 
+// The kernel lists every rank's socket, so a row of connections shares one listing.
 Address unless_anothers(const Address& address) {
+  struct Choice {
+    Address wanted;
+    Address free;
+    Instant made;
+  };
+  auto& last = per_thread<Choice>();
+  if (last.wanted == address && Instant::clock::now() - last.made < kChoiceLasts) return last.free;
   const std::set<std::string> taken = others_addresses();
   Address free = address;
   for (int count = 2; taken.contains(free); ++count) free = address + '-' + std::to_string(count);
+  last = {address, free, Instant::clock::now()};
   return free;
 }
 
