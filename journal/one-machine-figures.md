@@ -76,7 +76,7 @@ In `burst` the senders spent 5.0 to 6.6 CPU-s a GB against 1.2 to 1.5. Between b
 | e5ea1d4 | 1.23 | 1.70 | 1.70 | 1.63 | 1.73 | 1.75 | 2.95 |
 
 The last step has no fault, yet was the slowest both times. The first run failed for it, as it is over 2 s longer than the first step. Our guess of a noisy host was wrong:
-in the second run the VM's cores were nearly 90% busy for two seconds of that step, with at most 1% stolen. The cause is not known.
+in the second run the VM's cores were nearly 90% busy for two seconds of that step, with at most 1% stolen. It was [the generator's ranks hanging up](bugs/last-step-of-the-swings.md).
 
 ### Figures that depend on the machine
 

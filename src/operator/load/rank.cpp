@@ -83,7 +83,9 @@ Task<Result<>> Rank::run(Instant start) {
       scope_.spawn(make_at(start + workload.due_after(id_, step + 1) - making_lead, step + 1));
     }
     const Attempt first{.id = id_, .step = step, .due = context_.clock.micros(due)};
+    ++context_.sending;
     Result<> saved = co_await save(std::move(made.block), std::move(made.earlier), first);
+    --context_.sending;
     context_.maker.recycle(made);
     if (!saved) co_return saved;
     ++context_.board.saved[id_.simulation];

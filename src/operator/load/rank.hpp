@@ -24,6 +24,7 @@ struct RankContext {
 
   Duration making_time{0};  // Of one block for every rank.
   std::string lines;        // For the record, not yet written.
+  size_t sending = 0;       // Ranks with a block that is due and not saved.
   Turnstile turnstile{loop};
 };
 

@@ -52,6 +52,7 @@ class RankProcess {
     for (size_t i = 0; i < ranks_.size(); ++i) scope_.spawn(run_rank(i));
     while (running_ > 0) {
       co_await sleep(*loop_, kWriteInterval);
+      if (context_.sending == 0) burst_ended_.notify();
       if (context_.lines.empty()) continue;
       if (const Result<> written = job_.record.append(context_.lines); !written) stop(written.error());
       context_.lines.clear();
@@ -71,7 +72,9 @@ class RankProcess {
   Task<> run_rank(size_t i) {
     const Result<> done = co_await ranks_[i]->run(job_.clock.instant(job_.board.start));
     if (!done && !std::exchange(complained_, true)) fmt::print(stderr, "{}\n", describe(i, done.error()));
-    ranks_[i].reset();  // Hangs up, as a rank that exits does.
+    // It hangs up, as a rank that exits does. But a real one takes no time from its fellows' burst for that.
+    while (done && context_.sending > 0) co_await burst_ended_.until(Instant::max());
+    ranks_[i].reset();
     --running_;
   }
 
@@ -103,6 +106,7 @@ class RankProcess {
   std::vector<Address> seeds_ = job_.pool.seeds;
   Instant seeds_read_;
   size_t running_ = 0;
+  Signal burst_ended_{*loop_};
   bool complained_ = false;
   Result<> result_;
   Scope scope_;
