@@ -56,4 +56,14 @@ With 80 ranks on 16 helpers that all have 65 ms of delay, outbid answers fell fr
 
 **Tests.** `HelpersThatAreAskedForTheSameVotesDoNotOutbidEachOther` fails without it, and `SharedBallots` guards the rule.
 
-**Left.** A slow pool is still asked twice, so `WhenEveryHelperIsSlowNoVoteIsAskedForTwice` is an expected failure. A pool that is starved enough still takes over 1.9 s for some commits.
+## The quickest answer sets the patience
+
+The rules that failed went by how long *copies* took, which full disks also lengthen, or by the word of the helper in question. An uplink now keeps each helper's quickest recent answer of any kind, and its latest vote, also one that lost its race.
+If it has such figures of over f helpers, the quickest of them sets the patience: three times a vote, or nine times an answer. One sound and quick helper thus keeps the hedge as early as before.
+The limits are 1 s for a prepare and 0.5 s for a commit, which must still get past a faulty helper.
+
+**Tests.** `WhenEveryHelperIsSlowNoVoteIsAskedForTwice` is exact again. `OneSlowHelperDoesNotPutOffTheHedgeOfAVote` guards the other side.
+
+**Cost.** In a pool that is slow throughout, a faulty helper can hold a prepare for 1 s instead of 0.5 s.
+
+That did not end the doubt: with 6,000 private uplinks it went from 3,889 answers to 2,078 and 5,680. The rest was that [commits queued behind the crowd](bugs/commits-queued-behind-the-crowd.md).

@@ -84,6 +84,28 @@ TEST_F(Calling, AnyViewIsBetterThanOneWithASingleHelperLeft) {
   EXPECT_EQ(routes.view().version, 5);
 }
 
+TEST_F(Calling, ACommitGoesToTheHelperThatPreparedItThoughThatRests) {
+  calls.adopt(view_of(1, 0, 8));
+  Batches<PrepareBlocks> prepares(loop, calls);
+  Batches<CommitBlocks> commits(loop, calls);
+  prepares.ask({{"jet", "0"}, 8}, 0, {});
+  loop.run_for(10ms);
+  routes.note_failed(requests.at(0).to, loop.now());
+  answer(requests.at(0), serialize(PrepareBlocks::Reply{1, 1, {PerBlock<Staged>::of(Staged())}}));
+  commits.ask({{"jet", "0"}, 8}, 0, {});
+  loop.run_for(10ms);
+  EXPECT_EQ(requests.at(1).to, requests.at(0).to);
+}
+
+TEST_F(Calling, OneSlowHelperDoesNotPutOffTheHedgeOfAVote) {
+  calls.adopt(view_of(1, 0, 8));
+  routes.note_wait(Routes::Wait::kVotes, "0", 1s, loop.now());
+  Batches<PrepareBlocks> prepares(loop, calls);
+  prepares.ask({{"jet", "0"}, 8}, 0, {});
+  loop.run_for(kMostLate + 10ms);
+  EXPECT_GE(requests.size(), 2);
+}
+
 TEST_F(Calling, CommitsThatAreStuckDoNotHoldUpTheNext) {
   calls.adopt(view_of(1, 0, 8));
   Batches<CommitBlocks> commits(loop, calls);

@@ -1,11 +1,11 @@
 // Each test gives a pool or a job ten times its size, and finds that a cost has not grown with it.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/protocol/check.hpp"
 #include "counted_job.hpp"
 #include "helper/core/accountant.hpp"
 #include "helper/hold/messages.hpp"
+#include "helper/ledger/messages.hpp"
 #include "helper/relay/messages.hpp"
 
 namespace tp::testing {
@@ -109,11 +109,24 @@ TEST(Counts, WhenEveryHelperIsSlowNoVoteIsAskedForTwice) {
   for (const Address& helper : pool.addresses()) pool.process_of(helper).site.link_delay = 65ms;
   jobs.send_step();
   const Costs costs = pool.take_costs();
-  // An open bug: see journal/commits-in-doubt-in-the-full-crowd.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(costs.of<PrepareBlocks>().requests, kMachines), "PrepareBlocks");
-  EXPECT_LE(costs.of<PrepareBlocks>().requests, 2 * kMachines);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(costs.of<CommitBlocks>().requests, kMachines), "CommitBlocks");
-  EXPECT_LE(costs.of<CommitBlocks>().requests, 2 * kMachines);
+  EXPECT_EQ(costs.of<PrepareBlocks>().requests, kMachines);
+  EXPECT_EQ(costs.of<CommitBlocks>().requests, kMachines);
+}
+
+TEST(Counts, ACrowdsPreparesReachTheMembersAFewAtATime) {
+  constexpr uint32_t kMachines = 200;
+  constexpr Duration kDelay = 5ms;
+  CountedPool pool(4);
+  CountedJobs jobs(pool);
+  jobs.launch({{.ranks = kMachines, .ranks_on_a_machine = 1}});
+  for (const Address& helper : pool.addresses()) pool.process_of(helper).site.link_delay = kDelay;
+  uint64_t most = 0;
+  for (jobs.jobs.front().send_step(); !jobs.jobs.front().is_idle();) {
+    pool.scheduler.run_for(4 * kDelay);  // A round trip between helpers.
+    most = std::max(most, pool.take_costs().of<Prepare>().requests);
+  }
+  EXPECT_GT(most, 0);
+  EXPECT_LE(most, kMachines / 3);
 }
 
 TEST(Counts, HelpersThatAreAskedForTheSameVotesDoNotOutbidEachOther) {

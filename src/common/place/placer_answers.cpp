@@ -10,7 +10,7 @@ void Placer::on_progress(uint64_t number, uint64_t bytes) {
   if (found == copies_.end()) return;
   Copy& copy = found->second;
   const Instant now = loop_.now();
-  routes_.note_answer(copy.flight.age(now), now);
+  routes_.note_answer(copy.to, copy.flight.age(now), now);
   if (const auto delivery = copy.flight.note_arrived(bytes, now))
     window_.note_delivered(now, delivery->bytes, delivery->latency);
   if (bytes == 0) routes_.note_busy(copy.to, now + copy.flight.wait_for_credit(now) - kRetryPause);
@@ -25,7 +25,7 @@ void Placer::on_answer(uint64_t number, Result<PieceAnswer> answer) {
   Job& job = copy->second.job;
   if (answer) heard_ = loop_.now();
   if (answer) job.silences = 0;
-  if (answer) routes_.note_answer(copy->second.flight.age(heard_), heard_);
+  if (answer) routes_.note_answer(copy->second.to, copy->second.flight.age(heard_), heard_);
   if (answer) hooks_.on_view(answer->view, copy->second.to);
   if (!answer && rpc_.is_open(copy->second.control)) ++job.refusals;
   if (answer && answer->not_now_ms > 0) {

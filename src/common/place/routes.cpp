@@ -8,6 +8,8 @@
 namespace tp {
 namespace {
 
+constexpr int kTripsOfAVote = 3;  // To the helper, and from there to a member, at worst on a new link.
+
 uint64_t hash_of(const ViewEntry& helper, uint64_t seed) { return checksum(bytes_of(helper.address), seed); }
 
 }  // namespace
@@ -175,10 +177,12 @@ void Routes::note_well(const Address& helper) {
 
 void Routes::note_wait(Wait kind, const Address& helper, Duration took, Instant now) {
   known_[helper].samples.at(static_cast<size_t>(kind)) = {to_seconds(took), now};
-  note_answer(took, now);
+  note_answer(helper, took, now);
 }
 
-void Routes::note_answer(Duration took, Instant now) {
+void Routes::note_answer(const Address& helper, Duration took, Instant now) {
+  Sample& quickest = known_[helper].quickest;
+  if (!quickest.is_fresh(now) || to_seconds(took) <= quickest.seconds) quickest = {to_seconds(took), now};
   if (took < kQueueSlack) quick_until_ = now + kMemory;
 }
 
@@ -192,8 +196,7 @@ std::optional<Routes::Usual> Routes::usual(size_t sample, const Address& besides
   std::vector<double> old;
   for (const auto& [helper, state] : known_) {
     const Sample& newest = state.samples.at(sample);
-    if (newest.taken && helper != besides)
-      (now - *newest.taken < kMemory ? fresh : old).push_back(newest.seconds);
+    if (newest.taken && helper != besides) (newest.is_fresh(now) ? fresh : old).push_back(newest.seconds);
   }
   std::vector<double>& all = fresh.empty() ? old : fresh;
   if (all.empty()) return std::nullopt;
@@ -214,6 +217,21 @@ Duration Routes::late_after(Wait kind, const Address& helper, Instant now) const
   if (!is_copy || !is_alike || others->fresh < 2 * failures()) return limit;
   const Duration usual_wait = from_seconds(others->seconds);
   return std::clamp(kLateFactor * usual_wait, limit, usual_wait + kIdleTime);
+}
+
+// Each figure comes from more helpers than may be faulty, and the quickest of them sets it.
+Duration Routes::time_for_a_vote(Instant now) const {
+  std::vector<double> answers;
+  std::vector<double> votes;
+  for (const auto& [helper, state] : known_) {
+    const Sample& vote = state.samples[static_cast<size_t>(Wait::kVotes)];
+    if (vote.is_fresh(now)) votes.push_back(vote.seconds);
+    if (state.quickest.is_fresh(now)) answers.push_back(state.quickest.seconds);
+  }
+  const auto least = [this](const std::vector<double>& all) {
+    return all.size() > failures() ? from_seconds(std::ranges::min(all)) : 0ms;
+  };
+  return kLateFactor * std::max(least(votes), kTripsOfAVote * least(answers));
 }
 
 Duration Routes::usual_wait(Wait kind, const Address& helper, Instant now) const {

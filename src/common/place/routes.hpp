@@ -72,19 +72,23 @@ class Routes {
 
   void note_wait(Wait kind, const Address& helper, Duration took, Instant now);
   void note_pace(const Address& helper, double seconds_per_byte, Instant now);
-  void note_answer(Duration took, Instant now);  // Of any kind, even "not now".
+  void note_answer(const Address& helper, Duration took, Instant now);  // Of any kind, even "not now".
   // True if some helper has lately answered at once, so that this sender's own link is not slow.
   [[nodiscard]] bool has_quick_link(Instant now) const { return now < quick_until_; }
   // These three go by other helpers, so that a slow one never sets its own standard.
   [[nodiscard]] Duration late_after(Wait kind, const Address& helper, Instant now) const;
   [[nodiscard]] Duration usual_wait(Wait kind, const Address& helper, Instant now) const;
   [[nodiscard]] Duration usual_time(uint64_t bytes, const Address& helper, Instant now) const;
+  // How long a vote may take through any helper, so that asking another sooner would only add to the load.
+  [[nodiscard]] Duration time_for_a_vote(Instant now) const;
 
  private:
   static constexpr size_t kPace = static_cast<size_t>(Wait::kLongReceipt) + 1;
   struct Sample {
     double seconds = 0;
     std::optional<Instant> taken;
+
+    [[nodiscard]] bool is_fresh(Instant now) const { return taken && now - *taken < kMemory; }
   };
   struct Known {
     uint64_t bytes = 0;      // Of this sender's, that it has not answered for.
@@ -93,6 +97,7 @@ class Routes {
     Instant rests_until;
     Duration rest{0};
     std::array<Sample, kPace + 1> samples;  // The newest of each Wait, and then of its pace.
+    Sample quickest;                        // Of its recent answers.
   };
   struct Usual {
     double seconds = 0;

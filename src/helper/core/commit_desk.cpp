@@ -7,6 +7,11 @@
 #include "helper/publish/recall.hpp"
 
 namespace tp {
+namespace {
+
+constexpr size_t kPreparesAtOnce = 4;  // Batches of one run.
+
+}  // namespace
 
 CommitDesk::CommitDesk(Node& node, Proposer& proposer, const Signer& signer, RunWaker& runs,
                        TrafficLog& traffic)
@@ -57,6 +62,7 @@ Task<> CommitDesk::answer(Request request, Caller caller) {
   typename Request::Reply reply{node_.directory.view_version(), proposer_.members_view(), {}};
   for (auto& outcome : outcomes)
     reply.blocks.push_back(PerBlock<typename Request::Outcome>::of(std::move(outcome)));
+  caller.expedite_next();  // A commit may follow, however long this took.
   caller.reply(reply);
 }
 
@@ -97,6 +103,22 @@ Task<Decisions> CommitDesk::propose(RunRef run, const StepName& step, const std:
   co_return decisions;
 }
 
+// Commits share the members' queues with prepares, and follow at their pace. So a crowd waits here, where
+// that costs it only a BUSY.
+Task<Decisions> CommitDesk::prepare_in_turn(RunRef run, const StepName& step,
+                                            const std::vector<Proposal>& proposals) {
+  const Instant deadline = node_.loop.now() + kAnswerBy - kQueueSlack;
+  const auto gate = gates_.try_emplace(step.run, node_.loop, kPreparesAtOnce).first;
+  ++gate->second.users;
+  const std::shared_ptr<void> leave(nullptr, [this, gate](void* /*nothing*/) {
+    if (--gate->second.users == 0) gates_.erase(gate);
+  });
+  const Semaphore::Permit permit = co_await gate->second.take();
+  if (node_.loop.now() >= deadline)
+    co_return Decisions(proposals.size(), fail(Code::kTimeout, "the run's ledger is busy with other blocks"));
+  co_return co_await propose(run, step, proposals, deadline);
+}
+
 Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks& request, RunRef run) {
   const StepName& step = request.step;
   std::vector<Proposal> proposals;
@@ -110,8 +132,7 @@ Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks
   for (const Proposal& proposal : proposals) {
     for (const Incarnation holder : proposal.holders) presence_.is_there(holder);
   }
-  const Decisions decisions =
-      co_await propose(run, step, proposals, node_.loop.now() + kAnswerBy - kQueueSlack);
+  const Decisions decisions = co_await prepare_in_turn(run, step, proposals);
 
   size_t next = 0;
   for (size_t i = 0; i < outcomes.size(); ++i) {

@@ -1,6 +1,7 @@
 // Answers senders' prepares and commits. It proposes only what other helpers have signed.
 #pragma once
 
+#include "common/async/semaphore.hpp"
 #include "common/protocol/signer.hpp"
 #include "helper/core/part_desk.hpp"
 #include "helper/hold/presence.hpp"
@@ -15,6 +16,10 @@ class CommitDesk {
   CommitDesk(Node& node, Proposer& proposer, const Signer& signer, RunWaker& runs, TrafficLog& traffic);
 
  private:
+  struct Gate : Semaphore {
+    using Semaphore::Semaphore;
+    size_t users = 0;
+  };
   template <class Request>
   using Outcomes = std::vector<Result<typename Request::Outcome>>;
 
@@ -25,6 +30,7 @@ class CommitDesk {
                           Instant deadline);
   template <class Request>
   [[nodiscard]] Result<RunRef> screen(const Request& request, const Principal& who);
+  Task<Decisions> prepare_in_turn(RunRef run, const StepName& step, const std::vector<Proposal>& proposals);
   Task<Outcomes<PrepareBlocks>> decide(const PrepareBlocks& request, RunRef run);
   Task<Outcomes<CommitBlocks>> decide(const CommitBlocks& request, RunRef run);
   Task<> confirm_holders(const StepName& step, const std::vector<Proposal>& proposals, Decisions& decisions,
@@ -38,6 +44,7 @@ class CommitDesk {
   TrafficLog& traffic_;
   SeatDesk seat_desk_{node_, proposer_, std::bind_front(&CommitDesk::admit, this)};
   PartDesk part_desk_{node_, presence_, std::bind_front(&CommitDesk::admit, this)};
+  std::map<RunId, Gate> gates_;  // Of the runs with prepares in progress.
   Scope scope_;
 };
 

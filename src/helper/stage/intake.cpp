@@ -121,7 +121,6 @@ Result<> Intake::check_memory(uint64_t bytes) {
 }
 
 void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffer& payload) {
-  caller.expedite_next();
   if (id_of(offer.piece, caller)) return;
   const auto run = screen(offer, caller.principal());
   const Result<Depot::Room> room = run.and_then([&](const auto& declaration) {

@@ -72,10 +72,18 @@ void PoolCalls::call_in_turn(Asking& asking) {
     ++asking.tries;
     call(asking, to);
   }
-  const Duration late = routes_.late_after(Routes::Wait::kVotes, to, loop_.now());
+  const Duration late = late_after(asking.question, to);
   asking.next_call = loop_.now() + late * (is_blind ? 1 : std::max<int64_t>(under_way(asking), 1));
   if (asking.tries >= kCallsAtOnce) reload_seeds();
   if (asking.tries > kCallsAtOnce && asking.question.is_vote) doubt_view();
+}
+
+// A commit must get past a faulty helper within its attempt. A late prepare only costs a BUSY.
+Duration PoolCalls::late_after(const Question& question, const Address& to) const {
+  const Duration late = routes_.late_after(Routes::Wait::kVotes, to, loop_.now());
+  if (!question.is_vote) return late;
+  const Duration most = question.type == CommitBlocks::kType ? kMostLate : kCommitBy;
+  return std::clamp(routes_.time_for_a_vote(loop_.now()), late, most);
 }
 
 // After a shrink, most of a view and of the seeds may be switched off. The fetch of the view then sends
@@ -124,7 +132,8 @@ Instant PoolCalls::look_for_loss(Asking& asking) {
 void PoolCalls::note_winner(Asking& asking, const Call& winner) {
   const Instant now = loop_.now();
   *asking.race = now;
-  if (asking.question.is_vote) routes_.note_wait(Routes::Wait::kVotes, winner.to, now - winner.began, now);
+  if (asking.question.is_vote)
+    last_vote_ = {asking.question.run.id, winner.to, now, routes_.is_resting(winner.to, now)};
   for (const Call& call : asking.calls) {
     if (call.began + kQueueSlack < winner.began) routes_.note_failed(call.to, now);
     if (rpc_.is_connecting(call.link)) peers_.reset(call.link);  // Or it would put the question again.
@@ -139,6 +148,15 @@ int64_t PoolCalls::under_way(const Asking& asking) const {
   });
 }
 
+// That helper has links to the members and the holders, and reads this uplink's next request first. In an
+// overload most helpers rest, and a commit would otherwise go to one where it queues behind the whole burst.
+bool PoolCalls::follows_last_vote(const Question& question) const {
+  const Instant now = loop_.now();
+  return question.type == CommitBlocks::kType && last_vote_ && last_vote_->run == question.run.id &&
+         now - last_vote_->answered < kStagedLasts && last_vote_->helper != question.last &&
+         (last_vote_->was_resting || !routes_.is_resting(last_vote_->helper, now));
+}
+
 // From the third try on, every other one goes to a seed, since the whole view may be gone. Votes wait for a
 // new view instead: in a crowd they would all meet at the seeds.
 Address PoolCalls::choose(const Asking& asking) {
@@ -148,6 +166,7 @@ Address PoolCalls::choose(const Asking& asking) {
   asked.reserve(asking.calls.size());
   for (const Call& call : asking.calls) asked.push_back(call.to);
   const Instant now = loop_.now();
+  if (asking.tries == 0 && follows_last_vote(question)) return last_vote_->helper;
   if (!question.last.empty() && now - asking.began < kIdleTime && routes_.view().helpers.size() > 1)
     asked.push_back(question.last);
   Address helper = routes_.for_call(question.run, asking.failures, asked, now);
@@ -182,11 +201,12 @@ void PoolCalls::call(Asking& asking, const Address& to) {
   const auto is_awaited = [life = std::weak_ptr(asking.life)](const auto& tell) { tell(!life.expired()); };
   rpc_.call_raw(link, question.type, question.request,
                 {.patience = kMemory, .on_progress = note_word, .is_awaited = is_awaited},
-                [this, link, to, was_resting, race = asking.race,
-                 answers = asking.answers](const Result<Buffer>& reply) {
+                [this, link, to, was_resting, race = asking.race, began = made.began,
+                 is_vote = question.is_vote, answers = asking.answers](const Result<Buffer>& reply) {
                   const Instant now = loop_.now();
                   if (!reply && reply.error().code == Code::kTimeout) peers_.reset_if_dead(link, kMemory);
                   if (!rpc_.is_open(link)) routes_.note_failed(to, now);
+                  if (reply && is_vote) routes_.note_wait(Routes::Wait::kVotes, to, now - began, now);
                   // It waited for the same thing as the winner did.
                   if (reply && *race && now - **race < kQueueSlack && !was_resting) routes_.note_well(to);
                   answers.push({to, reply});

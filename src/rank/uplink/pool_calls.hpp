@@ -64,6 +64,12 @@ class PoolCalls {
     Address from;
     Result<Buffer> reply;
   };
+  struct AnsweredVote {
+    RunId run;
+    Address helper;
+    Instant answered;
+    bool was_resting = false;
+  };
   using Race = std::shared_ptr<std::optional<Instant>>;  // When it was won.
   // One question, from its first call to its answer.
   struct Asking {
@@ -82,12 +88,14 @@ class PoolCalls {
   };
 
   void call_in_turn(Asking& asking);
+  [[nodiscard]] Duration late_after(const Question& question, const Address& to) const;
   // These two say when to look again.
   Instant look_for_dark(Asking& asking);
   Instant look_for_loss(Asking& asking);
   void note_winner(Asking& asking, const Call& winner);
   [[nodiscard]] int64_t under_way(const Asking& asking) const;
   [[nodiscard]] Address second_opinion();
+  [[nodiscard]] bool follows_last_vote(const Question& question) const;
   [[nodiscard]] Address choose(const Asking& asking);
   void call(Asking& asking, const Address& to);
   void reload_seeds();
@@ -99,6 +107,7 @@ class PoolCalls {
   Routes& routes_;
   Seeds seeds_;
   RunShape last_run_;  // Its helpers are the likeliest to be connected.
+  std::optional<AnsweredVote> last_vote_;
   Instant reloaded_;
   Instant fetched_;
   Instant adopted_;
