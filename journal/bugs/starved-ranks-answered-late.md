@@ -18,7 +18,7 @@ None was IN_DOUBT. With the helpers too on two busy cores, 400 private uplinks n
 loop. Ranks that wait keep retrying, so once they fill the core the helpers get almost none, and the ranks go on waiting. With helpers on other cores, 1,600 such ranks sent 1 GB in that time. 598ee29 collapses too.
 Compressing a block again after a late retry was a wrong guess: the codec had 5% of those 1,600 ranks' time, and the kernel half. So helpers must not share a core with hundreds of ranks.
 
-**Not fixed.** 27 of those 30 late answers were BUSY, which is due after 1 s. The rest of their time passed in a rank that was waiting to run. An earlier limit would move the number of ranks at which that happens,
+**Not fixed at first.** 27 of those 30 late answers were BUSY, which is due after 1 s. The rest of their time passed in a rank that was waiting to run. An earlier limit would move the number of ranks at which that happens,
 and refuse more blocks in every burst. No limit helps a thread that gets no CPU for 2 s.
 
 **Test.** `test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds` holds 300 ranks to the promise. `test_a_rank_with_a_thousandth_of_a_core_is_answered_within_two_seconds` is expected to fail.
@@ -53,3 +53,27 @@ A rank now stays for as long as the uplink is runnable, and has had under 200 ms
 | And no compressing for a retry, in a trial version | 2.6, 4.8 s, with no IN_DOUBT | 16, 19 s |
 
 Compressing those blocks once takes the core about 3 s, so 1,200 ranks still miss the 2 s. The `SilentUplink` tests guard the waiting. No test guards the retry.
+
+## Ranks take turns
+
+That no limit helps was true, but it was our own threads that took the core. The uplink had 0.4% of it. So it now lets 16 ranks for each core compress at once, and the others sleep until their turn or their BUSY.
+These are runs of 1,200 ranks on a machine that others used:
+
+| Program | Slowest answer, s | Answers over 2 s |
+|---|---|---|
+| Before | 3.3, 1.8, 4.2 | 578, 0, 544 |
+| Turns | 5.5, 1.2, 2.2, 2.1, 3.3, 1.2, 1.3 | 0 to 45 |
+| And no shrinking in such a crowd | 1.4, 1.3, 1.2, 1.4 | 0 |
+
+400 processes of one rank each, with blocks of 4 MiB, went from 3.3 s and 10 IN_DOUBT to 1.1 s and none.
+
+The few that stayed late with turns were first blamed on Python's interpreter lock, whose waiters were high in the profile. But a count of runnable threads showed 24 shrinkers, since the test for spare CPU looks at the whole machine and not at the job's cores.
+They run at idle priority, so we suppose that one lost the core while it held a lock of `malloc` or of the address space.
+
+**Not chosen.** A limit in each process would help only ranks that are threads. A lock for each core would stay with a paused rank. Compressing at idle priority would starve beside a solver that spins.
+
+**Cost.** Two more local messages for a block, and no shrinking, both only with over 16 ranks for each core. There, paused ranks can hold the others up for 1.5 s.
+
+**Left.** Private uplinks, and the parts of whole steps, take no turns. The uplink counts cores by affinity, and not by a cgroup's quota.
+
+**Tests.** `test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds` now holds 1,200 ranks to 2 s and no doubt. `TakingTurns` has the order and the paused ranks.

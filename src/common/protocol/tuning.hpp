@@ -49,6 +49,8 @@ constexpr Duration kStagedLasts = 2s;  // A commit does not ask whether the hold
 constexpr Duration kBeat = 200ms;
 constexpr size_t kRanksOfABeat = 256;  // More take turns.
 
+constexpr size_t kTurnsForACore = 16;  // So many ranks may compress at once.
+
 inline Duration pause_after(uint32_t failures) {
   return std::min<Duration>(kRetryPause * failures, kMostLate);
 }

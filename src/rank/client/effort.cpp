@@ -3,7 +3,7 @@
 namespace tp {
 
 Effort::~Effort() {
-  if (submitted_) submitted_->rpc->tell(submitted_->link, Withdraw{ticket_});
+  if (const auto end = submitted_ ? submitted_ : turn_asked_) end->rpc->tell(end->link, Withdraw{ticket_});
 }
 
 Task<Result<Staged>> Effort::stage(const OutgoingBlock& block, bool prefers_raw, Instant deadline) {
@@ -23,13 +23,34 @@ Task<Result<Staged>> Effort::stage(const OutgoingBlock& block, bool prefers_raw,
     } else if (const bool is_raw = prefers_raw && block.values && !line_.falls_back();
                is_raw || !record_.empty()) {
       submit(block, is_raw);
+    } else if (needs_turn(block)) {
+      if (!turn_asked_) ask_turn();
+      co_await changed_.until(deadline);
     } else if (const Result<> encoded = encode_some(block); !encoded) {
       co_return fail(encoded.error());
     } else if (record_.empty()) {
       co_await sleep(loop_, 0ms);  // Other calls on this loop must hear their answers.
     }
   }
+  if (turn_asked_ && !has_turn_) co_return fail(Code::kUnavailable, "this machine's ranks are short of CPU");
   co_return fail(Error{Code::kUnavailable, reason_});
+}
+
+bool Effort::needs_turn(const OutgoingBlock& block) {
+  return !has_turn_ && line_.lacks_cores() && !line_.falls_back() &&
+         run_.raw_bytes(block.slot, block.box) > kChunkBytes;
+}
+
+// A turn only spares others, so a rank whose uplink fails goes on without one.
+void Effort::ask_turn() {
+  const AskTurn request{ticket_, as_ms(loop_.now() - since_)};
+  turn_asked_ = line_.call(request, [weak = weak_from_this()](const Result<bool>& answer) {
+    const std::shared_ptr<Effort> effort = weak.lock();
+    if (!effort) return;
+    effort->has_turn_ = answer.value_or(true);
+    if (!effort->has_turn_) effort->turn_asked_.reset();
+    effort->changed_.ring();
+  });
 }
 
 Result<> Effort::encode_some(const OutgoingBlock& block) {
@@ -53,6 +74,7 @@ Buffers Effort::raw_values(const OutgoingBlock& block) const {
 void Effort::submit(const OutgoingBlock& block, bool is_raw) {
   is_raw_ = is_raw;
   is_fetched_ = false;
+  turn_asked_.reset();
   const uint64_t bytes =
       is_raw ? run_.raw_bytes(block.slot, with_rim(block.box, block.rim)) : total_size(record_);
   const Submit request{ticket_, {run_.id, block.step},      block.raw(), is_raw,
@@ -80,7 +102,9 @@ void Effort::on_fetch() {
   changed_.ring();
 }
 
+// In a crowd, a thread of the lowest priority may lose its core for seconds while it has a lock of malloc's.
 void Effort::start_shrinking(Workers& workers, bool has_left) {
+  if (line_.lacks_cores() && !shrunk_ahead_) return;
   if (submitted_ && !is_raw_ && shrink_piece_ && !std::exchange(has_begun_shrinking_, true))
     scope_.spawn(shrink(workers, has_left));
 }

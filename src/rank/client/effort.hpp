@@ -40,6 +40,8 @@ class Effort : public std::enable_shared_from_this<Effort> {
   Instant rested;                              // When its last attempt ended.
 
  private:
+  [[nodiscard]] bool needs_turn(const OutgoingBlock& block);
+  void ask_turn();
   Result<> encode_some(const OutgoingBlock& block);
   Task<> shrink(Workers& workers, bool has_left);
   void supply_if_under(uint64_t bytes);
@@ -52,6 +54,8 @@ class Effort : public std::enable_shared_from_this<Effort> {
   uint64_t ticket_;
   Digest digest_;
   Instant since_;
+  std::optional<Line::End> turn_asked_;  // Until the block is submitted.
+  bool has_turn_ = false;
   std::optional<RecordBuilder> builder_;
   Buffers record_;
   ShrinkPiece shrink_piece_;

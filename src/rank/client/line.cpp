@@ -16,7 +16,10 @@ void Line::listen_to(Rpc& rpc) {
                     [this](const Shrink& shrink, const Caller& /*caller*/) { on_shrink(shrink); });
   rpc.serve<Beat>(Access::kAnyKey, [this, &rpc](const Beat& beat, const Caller& caller) {
     if (beat.wants_answer) rpc.tell(caller.link(), Awake{});
-    if (&rpc == shared_rpc_.get()) beats_every_ = beat.every;
+    if (&rpc == shared_rpc_.get()) {
+      beats_every_ = beat.every;
+      lacks_cores_ = beat.lacks_cores;
+    }
     on_beat(beat);
   });
 }

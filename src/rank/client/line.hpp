@@ -20,6 +20,8 @@ class Line {
 
   // True if the shared uplink has failed lately, so that the next call goes to the private one.
   [[nodiscard]] bool falls_back();
+  // True if the shared uplink's ranks take turns at compressing.
+  [[nodiscard]] bool lacks_cores() const { return lacks_cores_; }
   // If the uplink dies or falls silent, the call fails with kUnavailable, and the next goes to another.
   template <class Request>
   End call(const Request& request, std::function<void(Result<typename Request::Reply>)> done) {
@@ -93,6 +95,7 @@ class Line {
   Instant waits_since_;
   Instant excused_;  // The uplink's silence.
   uint32_t beats_every_ = 1;
+  bool lacks_cores_ = false;
   bool watching_ = false;
   Scope scope_;
 };

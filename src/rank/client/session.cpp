@@ -51,7 +51,8 @@ class Session::State {
       if (const EffortRef effort = find(shrink.ticket); effort && shrinkers_ != nullptr)
         effort->start_shrinking(*shrinkers_, shrink.has_left);
     };
-    line_.on_beat = [this](const Beat& beat) {
+    line_.on_beat = [this, tell = std::move(config.on_lack_of_cores)](const Beat& beat) {
+      tell(line_.lacks_cores());
       for (const auto& [ticket, reason] : beat.reasons) {
         if (const EffortRef effort = find(ticket)) effort->note_reason(reason);
       }

@@ -21,6 +21,8 @@ struct SessionConfig {
   Encode encode = Encode::kAuto;
   std::optional<SharedUplink> shared;  // Without one, the rank has an uplink of its own.
   Workers* workers = nullptr;          // For shrinking records.
+  // Told whether blocks should be left for send() to compress, which then waits for a turn.
+  std::function<void(bool)> on_lack_of_cores = [](bool /*lacks_cores*/) {};
 };
 
 enum class Outcome : uint8_t { kSaved = 0, kBusy = 1, kInDoubt = 2 };

@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include "common/base/machine.hpp"
 #include "common/base/spawn.hpp"
 #include "rank/sharing/rank_links.hpp"
 #include "rank/uplink/uplink.hpp"
@@ -76,7 +77,8 @@ Result<> run_uplink_process(const std::filesystem::path& pool_path, Duration vie
   const std::unique_ptr<Network> helpers = loop->client_network(pool->credentials);
   Seeds seeds = seeds_of(*pool, pool_path, *workers);
   seeds.view_delay = view_delay;
-  const Uplink uplink(*loop, **ranks, *helpers, std::move(seeds));
+  Uplink uplink(*loop, **ranks, *helpers, std::move(seeds));
+  uplink.cores = usable_cores;
   Scope scope;
   scope.spawn(stop_after_last_rank(*loop, uplink));
   loop->run();

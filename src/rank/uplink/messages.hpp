@@ -40,6 +40,15 @@ struct Join {
   MSGPACK_DEFINE(declaration, timeout_ms)
 };
 
+// In a crowd, a rank asks before it compresses a block. Submit or Withdraw ends its turn.
+struct AskTurn {
+  static constexpr uint16_t kType = 28;
+  using Reply = bool;  // False if it must ask again.
+  uint64_t ticket = 0;
+  uint32_t waited_ms = 0;
+  MSGPACK_DEFINE(ticket, waited_ms)
+};
+
 // Answered once the block is staged, however long that takes, or with a permanent error. The bytes are the
 // payload if they are few. Otherwise the uplink fetches them when it has room, perhaps more than once.
 struct Submit {
@@ -96,8 +105,9 @@ struct Beat {
   static constexpr uint16_t kType = 24;
   std::map<uint64_t, std::string> reasons;  // By ticket.
   bool wants_answer = false;
-  uint32_t every = 1;  // In a crowd, a rank's turn comes only once in so many times kBeat.
-  MSGPACK_DEFINE(reasons, wants_answer, every)
+  uint32_t every = 1;        // In a crowd, a rank's turn comes only once in so many times kBeat.
+  bool lacks_cores = false;  // So ranks take turns at compressing.
+  MSGPACK_DEFINE(reasons, wants_answer, every, lacks_cores)
 };
 
 // That answer: the rank is not paused.

@@ -60,6 +60,7 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
   to_ranks_.serve<Awake>(Access::kAnyKey, std::bind_front(&Uplink::on_awake, this));
   to_ranks_.serve<Keep>(Access::kAnyKey, std::bind_front(&Uplink::on_keep, this));
   serve<Commit>(&Uplink::commit);
+  serve<AskTurn>(&Uplink::await_turn);
   serve<Join>(&Uplink::join);
   serve<Forward>(&Uplink::forward);
   to_ranks_.on_link_lost([this](LinkId link) {
@@ -140,6 +141,7 @@ bool Uplink::lacks_a_rank(const RunId& run, StepIndex step) const {
 }
 
 void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer& payload) {
+  turns_.end({caller.link(), request.ticket});
   const DeclarationRef run = attached(caller.link(), request.step.run);
   if (!run) return caller.refuse(unattached());
   // Here, so that a piece is never refused whole for one rank's sake.
@@ -185,6 +187,7 @@ void Uplink::on_supply(const Supply& request, const Caller& caller, const Buffer
 }
 
 void Uplink::on_withdraw(const Withdraw& request, const Caller& caller) {
+  turns_.end({caller.link(), request.ticket});
   const auto rank = ranks_.find(caller.link());
   if (rank == ranks_.end()) return;
   const auto withdrawn = rank->second.blocks.extract(request.ticket);
@@ -251,6 +254,14 @@ Task<Result<Saved>> Uplink::commit(Commit request, LinkId link) {
   Result<Saved> saved = co_await committing;
   committing_.erase(wait);
   co_return saved;
+}
+
+Task<Result<bool>> Uplink::await_turn(AskTurn request, LinkId link) {
+  const Turns::Block block{link, request.ticket};
+  const Inbox<bool> turn = turns_.ask(block, loop_.now() - request.waited_ms * 1ms);
+  const bool has_turn = co_await turn;
+  if (!ranks_.contains(link)) turns_.end(block);
+  co_return has_turn;
 }
 
 Task<Result<Joined>> Uplink::join(Join request, LinkId /*link*/) {
@@ -327,17 +338,20 @@ void Uplink::send_beats(bool to_all) {
 }
 
 void Uplink::send_beat(LinkId link, const Rank& rank) {
-  Beat beat{.wants_answer = rank.waits() && waitlist_.is_wary(), .every = beats_every_};
+  Beat beat{.wants_answer = rank.waits() && waitlist_.is_wary(),
+            .every = beats_every_,
+            .lacks_cores = lacks_cores_};
   for (const auto& [ticket, submitted] : rank.blocks) beat.reasons[ticket] = reason(submitted);
   to_ranks_.tell(link, beat);
 }
 
 // Ranks must know before a burst how seldom they will hear. In steps that double, telling all costs little.
 void Uplink::note_crowd(LinkId newcomer) {
-  if (ranks_.size() > beats_every_ * kRanksOfABeat) {
+  const bool had_cores = !std::exchange(lacks_cores_, ranks_.size() > kTurnsForACore * cores());
+  if (ranks_.size() > beats_every_ * kRanksOfABeat || (had_cores && lacks_cores_)) {
     beats_every_ = std::bit_ceil((ranks_.size() + kRanksOfABeat - 1) / kRanksOfABeat);
     for (const auto& [link, rank] : ranks_) send_beat(link, rank);
-  } else if (beats_every_ > 1) {
+  } else if (beats_every_ > 1 || lacks_cores_) {
     send_beat(newcomer, ranks_.at(newcomer));
   }
 }

@@ -9,6 +9,7 @@
 #include "rank/uplink/messages.hpp"
 #include "rank/uplink/opens.hpp"
 #include "rank/uplink/pulses.hpp"
+#include "rank/uplink/turns.hpp"
 #include "rank/uplink/waitlist.hpp"
 
 namespace tp {
@@ -20,6 +21,9 @@ class Uplink {
          uint64_t least_striped_bytes = kLeastStripedBytes);
 
   [[nodiscard]] bool has_ranks() const { return !ranks_.empty(); }
+
+  // That its ranks have between them.
+  std::function<size_t()> cores = [this] { return std::max<size_t>(ranks_.size(), 1); };
 
  private:
   using DeclarationRef = std::shared_ptr<const Declaration>;
@@ -64,6 +68,7 @@ class Uplink {
   Task<> stage(Submitted& submitted, uint64_t ticket);
   Task<Result<Staged>> place_and_prepare(Submitted& submitted);
   Task<Result<Saved>> commit(Commit request, LinkId link);
+  Task<Result<bool>> await_turn(AskTurn request, LinkId link);
   Task<Result<Joined>> join(Join request, LinkId link);
   Task<Result<std::string>> forward(Forward request, LinkId link);
   Task<> beat();
@@ -91,6 +96,7 @@ class Uplink {
   Placer placer_;
   Waitlist waitlist_;
   Arrivals arrivals_;
+  Turns turns_{loop_, [this] { return kTurnsForACore * cores(); }};
   std::map<RunId, LastSteps> last_steps_;
   Batches<PrepareBlocks> prepares_;
   Batches<CommitBlocks> commits_;
@@ -98,6 +104,7 @@ class Uplink {
   Bell called_{loop_};
   Bell run_taken_over_{loop_};
   uint32_t beats_every_ = 1;
+  bool lacks_cores_ = false;
   LinkId last_beaten_ = 0;
   Instant beat_overdue_ = Instant::max();
   uint64_t last_serial_ = 0;

@@ -11,10 +11,10 @@ Connection::Connection(const std::filesystem::path& path, const PoolFile& pool, 
     : loop_(EventLoop::create()),
       workers_(loop_->workers()),
       links_(std::in_place, *loop_, *workers_, std::filesystem::absolute(path), pool, sharing),
-      session_(
-          std::make_unique<Session>(*loop_, links_->to_helpers(),
-                                    SessionConfig{seeds_of(pool, std::filesystem::absolute(path), *workers_),
-                                                  encode, links_->shared(), workers_.get()})),
+      session_(std::make_unique<Session>(
+          *loop_, links_->to_helpers(),
+          SessionConfig{seeds_of(pool, std::filesystem::absolute(path), *workers_), encode, links_->shared(),
+                        workers_.get(), [this](bool lacks) { lacks_cores_ = lacks; }})),
       thread_(start_background_thread("tidepool-net", [this] { serve(); })) {}
 
 void Connection::open(Declaration declaration, Duration timeout, Done<OpenRun> done) {

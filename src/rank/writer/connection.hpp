@@ -1,6 +1,7 @@
 // A Session on a loop thread of its own, for use from any thread.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -38,6 +39,9 @@ class Connection {
   void show_life(const BegunLaunch& launch);
   void note_place(Session::RunHandle run, uint32_t seat, const SeatPlace& place);
 
+  // True if ranks here take turns at compressing, which only send() waits for.
+  [[nodiscard]] bool lacks_cores() const { return lacks_cores_; }
+
   // Hangs up, ends the calls in progress with kClosed, and waits for the thread. Not for use in a callback.
   void stop();
   // Once it has stopped: those for which it showed life.
@@ -48,6 +52,7 @@ class Connection {
   void call(std::function<void(Done<T>)> start, Done<T> done);
   void serve();
 
+  std::atomic<bool> lacks_cores_ = false;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Workers> workers_;
   std::optional<RankLinks> links_;

@@ -198,7 +198,7 @@ Result<OutgoingBlock> Writer::prepare(const Run& run, const Placement& placement
     slab = std::move(ordered);
   }
   // A record that had to wait would take memory beyond the buffer's.
-  const bool compresses = is_sent_next && options_.encode != Encode::kHelper;
+  const bool compresses = is_sent_next && options_.encode != Encode::kHelper && !connection_.lacks_cores();
   return prepare_block(run.declaration, placement.step, placement.position.field, placement.position.block,
                        placement.box, placement.label,
                        chunks_from(Buffer(std::move(slab), {values.data, values.size_bytes()})),
