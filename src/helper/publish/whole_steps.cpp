@@ -90,7 +90,7 @@ Result<StepDraft> draft_gathered(Store& store, const std::shared_ptr<Gathering>&
   if (draft && draft->fault) {
     // Release 0.3.0 took a lossy field's `missing_value` without the fill value that later writers must add.
     const Result<RunInfo> info = read_run_info(store, declaration.id);
-    if (!info && !is_damage(info.error())) draft = fail(info.error());
+    if (!info && !is_damage(info.error())) return fail(info.error());
     if (info && !info->knows_nesting) {
       gathering->sum = {.range = {.most_bytes = kMostBytesOfARange}, .may_lack_fill = true};
       draft = sum_packs(gathering->sum, 0).and_then(draft_sum);
