@@ -29,7 +29,7 @@ size_t ask_what_is_held(Node& node, const ListHeld& question, const Inbox<Helper
     }
     const LinkId link = node.peers.link(helper.address);
     node.rpc.call(
-        link, question, {.patience = kListingPatience},
+        link, ListHeld{question.steps, helper.incarnation}, {.patience = kListingPatience},
         [&node, link, listings, helper, steps = question.steps.size()](Result<ListHeld::Reply> held) {
           if (!held && held.error().code == Code::kTimeout) node.peers.reset_if_dead(link, kListingPatience);
           const bool fits = held && held->size() == steps;
@@ -43,6 +43,8 @@ BlockSearch::BlockSearch(Node& node, const Members& members, const Holdings& hol
     : node_(node), members_(members), holdings_(holdings), stripes_(stripes) {
   node_.directory.observe([this] { has_changed_ = true; });
   node_.rpc.serve<ListHeld>(Access::kPoolKey, [this](const ListHeld& question, const Caller& caller) {
+    if (question.to != node_.self.incarnation)
+      return caller.refuse({Code::kUnavailable, "another helper has this address"});
     if (!holdings_.recovered()) return caller.refuse({Code::kUnavailable, "the helper is reading its disk"});
     ListHeld::Reply held;
     for (const StepName& step : question.steps) held.push_back(held_of(step));

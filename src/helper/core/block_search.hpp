@@ -14,7 +14,8 @@ struct ListHeld {
   static constexpr uint16_t kType = 61;
   using Reply = std::vector<std::vector<RecordKey>>;
   std::vector<StepName> steps;
-  MSGPACK_DEFINE(steps)
+  Incarnation to{};  // Another helper may have its address by now.
+  MSGPACK_DEFINE(steps, to)
 };
 
 struct HelpersListing {
