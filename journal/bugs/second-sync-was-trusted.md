@@ -11,6 +11,8 @@
 **The note came too late** for a helper that synced between the failure and the note, or if the disk did not take the note. But a created file has two names until its writer has succeeded or has left the note.
 So a process that has seen two names looks again when it vouches, and writes the file again if it still has them. The test is `FolderSync.SoIsOneWhoseWriterHasYetToNoteTheFailure`.
 
+**That brought a deleted step back,** as a tester of the fix found: `rm` came while a slow helper wrote its copy. The copy is now exchanged only for the very file that was read. The test is `FolderSync.WritingAgainUndoesNoDeletionOrChange`.
+
 **What is left.** That gap stays for packs, which are renamed into place, and for any file in a store with no room for a copy of it. Failing there instead would keep `rm` from freeing a store after a helper was killed in a create.
 A lock from the rename to the note would let one paused helper hold up a step.
 

@@ -9,6 +9,7 @@ namespace {
 // Called before each of this thread's syncs of a folder. False makes that sync fail.
 thread_local const std::function<bool()>* before_sync = nullptr;
 thread_local int sync_error = EIO;
+thread_local const std::function<void()>* before_next_file_sync = nullptr;
 
 }  // namespace
 
@@ -17,6 +18,11 @@ extern "C" int fsync(int fd) {
   if (before_sync == nullptr || (*before_sync)()) return static_cast<int>(::syscall(SYS_fsync, fd));
   errno = sync_error;
   return -1;
+}
+
+extern "C" int fdatasync(int fildes) {
+  if (const auto* act = std::exchange(before_next_file_sync, nullptr)) (*act)();
+  return static_cast<int>(::syscall(SYS_fdatasync, fildes));
 }
 
 namespace tp {
@@ -92,6 +98,22 @@ TEST_F(FolderSync, SoIsOneWhoseWriterHasYetToNoteTheFailure) {
     EXPECT_FALSE(writer->create(key, text("new")));
     EXPECT_EQ(text_at(*other, key), "new");
   }
+}
+
+TEST_F(FolderSync, WritingAgainUndoesNoDeletionOrChange) {
+  for (const std::string key : {"m/1", "m/2"}) {
+    hook = [] { return false; };
+    EXPECT_FALSE(writer->create(key, text("new")));
+    hook = [] { return true; };
+    const std::function<void()> change = [&] {
+      must(key == "m/1" ? writer->remove(key) : writer->put(key, {}));
+    };
+    before_next_file_sync = &change;
+    EXPECT_TRUE(other->sync("m"));
+    EXPECT_EQ(std::exchange(before_next_file_sync, nullptr), nullptr);
+  }
+  EXPECT_THAT(names_in(*other, "m"), testing::ElementsAre("0", "2"));
+  EXPECT_EQ(text_at(*other, "m/2"), "");
 }
 
 TEST_F(FolderSync, AFolderWhoseSyncFailedIsMadeAnew) {

@@ -65,12 +65,34 @@ bool note_unsynced(int folder, const std::string& name) {
   return Descriptor::open(folder, fmt::format("{}/{}", kUnsynced, name), O_WRONLY | O_CREAT).has_value();
 }
 
+// Gives the copy its original's name, unless that has been deleted or replaced meanwhile.
+SystemResult<> take_place_of(const Descriptor& folder, const std::string& copy, const std::string& name,
+                             const FileIdentity& original) {
+  const int at = folder.number();
+  const auto exchange = [&] {
+    return outcome_of(::renameat2(at, copy.c_str(), at, name.c_str(), RENAME_EXCHANGE));
+  };
+  const auto there = identity_of(folder, name);
+  if (there != original) return there.map([](const FileIdentity& /*other*/) {});
+  const auto exchanged = exchange();
+  if (exchanged) return identity_of(folder, copy) == original ? exchanged : exchange();
+  const bool is_unsupported = exchanged.error().value() == EINVAL || exchanged.error().value() == ENOSYS;
+  return is_unsupported ? outcome_of(::renameat(at, copy.c_str(), at, name.c_str())) : exchanged;
+}
+
 SystemResult<> write_again(const Descriptor& folder, const std::string& name) {
-  const auto bytes = Descriptor::open(folder.number(), name, O_RDONLY).and_then([](const Descriptor& file) {
-    return read_range(file, 0, UINT64_MAX);
+  const std::string copy = kTemporary + random_name();
+  // While it is open, no other file can get its inode number.
+  const auto placed = Descriptor::open(folder.number(), name, O_RDONLY).and_then([&](const Descriptor& file) {
+    return read_range(file, 0, UINT64_MAX)
+        .and_then([&](const Buffer& bytes) { return write_temporary(folder, copy, {bytes}, 0, 0); })
+        .and_then([&] { return identity_of(file, ""); })
+        .and_then([&](const FileIdentity& original) { return take_place_of(folder, copy, name, original); });
   });
-  if (!bytes) return is_absent(bytes.error()) ? SystemResult<>() : tl::unexpected(bytes.error());
-  return write_file(folder, name, {*bytes}, IfPresent::kReplace).map([](bool) {});
+  const auto synced = placed.and_then([&] { return sync_folder(folder); });
+  if (placed && !synced) note_unsynced(folder.number(), name);
+  ::unlinkat(folder.number(), copy.c_str(), 0);
+  return !placed && is_absent(placed.error()) ? SystemResult<>() : synced;
 }
 
 }  // namespace
