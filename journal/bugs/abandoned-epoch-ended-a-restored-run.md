@@ -12,9 +12,10 @@ Numbers that never recur would need a file outside each run's folder for good, a
 - A copy gives up its votes for an epoch of another opening only once the run's folder shows both. If the folder has only the copy's, its helper puts the pool back on that chain.
 - Two epochs of different openings whose spans of numbers overlap rule each other out. Neither replaces the other, except through etcd.
 - An opening now carries its own id, which tells it from those of 0.3.0.
-- A link in `.removed/` that is another copy's, with no snapshot or step beside it, bars nothing. It moves to `abandoned/`.
+- A link in `.removed/` that is another copy's, with no snapshot or step beside it, bars nothing. Nor do packs that restarted holders have repeated there, if the link is a parking. It moves to `abandoned/`.
 
 **What is left.** If both attempts ran under 0.3.0, their later epochs cannot be told apart.
+If etcd is restored from the abandoned attempt while the run is idle, a link with members can go aside, with packs. That looks like a live ledger whose folder was swapped, so the run is refused until they are deleted. A tester's script showed it for 1 run of 12.
 
 **Tests.** `tests/cli/test_restored_runs.py`, `test_a_helper_that_knows_an_abandoned_attempt_leaves_a_restored_run_alone` and `Chain.AnOpeningOfThisReleaseHasNoEpochWithoutItsId`.
 

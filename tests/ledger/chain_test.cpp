@@ -122,6 +122,16 @@ TEST_F(Chain, ALongerCopyTakesNothingThatAnotherHasLeftAside) {
   EXPECT_FALSE(files.has(key));
 }
 
+TEST_F(Chain, PacksThatRepeatAnAbandonedAttemptsRecordsBarNothing) {
+  resume();
+  put_away(EpochKind::kParked);
+  Epoch abandoned = successor_of(next(EpochKind::kOpen, first), EpochKind::kParked, false);
+  abandoned.id = ConfigId{++ids};
+  ASSERT_TRUE(record_epoch(files, id, abandoned));
+  ASSERT_TRUE(files.put(aside(id, layout::step_file(id, 1, "1.pack")), {}));
+  EXPECT_EQ(recall_run(files, id, first).value().ledger.number, 2);
+}
+
 TEST_F(Chain, AnEarlierReleasesRunGoesOnOnlyIfItWasLeftFree) {
   ASSERT_TRUE(write_snapshot(files, id, 4, {.pool = first}));
   EXPECT_EQ(read_run(files, id).error().code, Code::kConflict);

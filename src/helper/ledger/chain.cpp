@@ -140,6 +140,22 @@ Result<> abandon_link(Store& store, const RunId& run, const Epoch& link) {
   });
 }
 
+// True if files of steps are aside that the folder of `link` may need, or that no other may get. A ledger
+// that was parked in its own folder had all its records there, so packs only repeat them, and no manifest
+// names those.
+Result<bool> has_left_files(Store& store, const RunId& run, const Epoch& link) {
+  const Result<bool> is_unsettled =
+      link.parked() ? has_file(store, aside(run, layout::ledger(run, link.snapshot))) : true;
+  if (is_unsettled != false)
+    return is_unsettled.and_then([&](bool /*it_is*/) { return has_files_aside(store, run); });
+  for (const std::string& folder :
+       {layout::number_folder(run), layout::attribute_folder(run), layout::manifest_folder(run)}) {
+    const Result<std::vector<StoreEntry>> files = store.list(aside(run, folder));
+    if (!files || !files->empty()) return files.map([](const auto& /*some*/) { return true; });
+  }
+  return false;
+}
+
 // The highest link that is aside, for a folder that is in place. A helper that restarts repeats links that
 // another copy of the folder has taken with it, like all else of that ledger. Those must not bar this one.
 Result<Epoch> highest_link_aside(Store& store, const RunId& run, const Epoch& head) {
@@ -153,7 +169,7 @@ Result<Epoch> highest_link_aside(Store& store, const RunId& run, const Epoch& he
                        ? true
                        : has_file(store, aside(run, layout::ledger(run, last->number)));
           })
-          .and_then([&](bool so_far) { return so_far ? true : has_files_aside(store, run); });
+          .and_then([&](bool so_far) { return so_far ? true : has_left_files(store, run, *last); });
   if (is_needed != false) return is_needed.and_then([&](bool /*it_is*/) { return last; });
   const auto links = list_numbered(store, folder);
   if (!links) return fail(links.error());
@@ -249,7 +265,7 @@ Result<StoredRun> read_run(Store& store, const RunId& run) {
     if (!is_anothers) return fail(is_anothers.error());
     // A parked run's successor is created in its own folder.
     Result<bool> is_barred = stored.head.parked() && later->number > stored.head.number;
-    if (stored.head.parked() && *is_anothers && !*is_barred) is_barred = has_files_aside(store, id);
+    if (stored.head.parked() && *is_anothers && !*is_barred) is_barred = has_left_files(store, id, *later);
     if (!is_barred) return fail(is_barred.error());
     if (!*is_barred && (*is_anothers || later->number <= stored.head.number)) return stored;
     if (*is_barred) note_copy();
