@@ -11,8 +11,9 @@ an uncaught `bad_alloc` on a thread terminates, and one on the event loop exits 
 **Tried first.** With `bad_alloc` thrown in place of the codec's invariants, three of four helpers still ended at 40 MB. The event loop cannot bear the failure of just any allocation.
 
 **Fix.** A helper keeps 48 MiB in reserve, untouched, and `new` frees a part of it before it fails. Jobs that return a `Result`, and the encoding of a piece, get the failure instead.
-A piece is taken only if the reserve is whole, and 32 MiB and three times the bytes on their way can be allocated too. That is found by trying, since either limit may change and the heap has free memory that no figure shows. Otherwise the answer is BUSY, and the helper stores what it holds.
-Both limits count whole stacks, so threads get 2 MiB and not 8, and a lane gets a second thread only while 256 MiB are free.
+A piece is taken only if the reserve is whole, and 32 to 64 MiB and twice the bytes on their way can be allocated too. That is found by trying, since either limit may change and the heap has free memory that no figure shows. Otherwise the answer is BUSY, and the helper stores what it holds.
+Both limits count whole stacks, so threads get 2 MiB and not 8, and a lane gets a second thread only while 80 MiB are free.
+The first figures were three times the bytes and 256 MiB. The tester of the fix showed that those refused a block of 120 MiB under a limit of 480, and let one hung plug-in hold up all others.
 
 **Test.** `tests/faults/test_memory_limit.py`.
 

@@ -29,7 +29,7 @@ void Crew::add(std::function<void()> job) {
   std::unique_lock lock(mutex_);
   if (stopping_) return;
   // A thread keeps its stack and scratch for good, so only the first may take memory that work might need.
-  constexpr uint64_t kAmpleMemoryBytes = uint64_t{256} << 20;
+  constexpr uint64_t kAmpleMemoryBytes = uint64_t{80} << 20;
   if (jobs_.size() + busy_ >= threads_.size() && threads_.size() < max_threads_ &&
       (threads_.empty() || has_memory_for(kAmpleMemoryBytes)))
     start_thread();

@@ -109,13 +109,13 @@ Result<> Intake::check_staging(const std::string& user, uint64_t bytes, bool rep
               user);
 }
 
-// A piece is in memory as it arrives, as a record and on its way to the disk. The rest is for packs and
-// steps.
+// A piece is in memory as it arrives and as a record. The rest is for the disk, packs and steps.
 Result<> Intake::check_memory(uint64_t bytes) {
   constexpr uint64_t kWorkingBytes = uint64_t{32} << 20;
   uint64_t offered = 0;
   for (const auto& [user, of_user] : offered_bytes_) offered += of_user;
-  if (has_memory_for(kWorkingBytes + 3 * (std::min(offered, kMostHeldBytes) + bytes))) return {};
+  const uint64_t arriving = std::min(offered, kMostHeldBytes) + bytes;
+  if (has_memory_for(2 * arriving + std::min(arriving, kWorkingBytes) + kWorkingBytes)) return {};
   depot_.note_refusal();
   return fail(Code::kUnavailable, "the helper is short of memory: raise its `ulimit -d` or `-v`");
 }
