@@ -2,7 +2,7 @@
 
 | Lead | Outcome |
 |---|---|
-| Attributes that pile up, and 200 texts of 4 MiB | [Fixed](bugs/piled-attributes-exhausted-helpers.md). A helper's peak was then 116 MB for 100 attributes of 4 MB, and 238 MB for the texts (one run each) |
+| Attributes that pile up, and 200 texts of 4 MiB | [Fixed](bugs/piled-attributes-exhausted-helpers.md). A helper's peak was then 238 MB for the texts (one run) |
 | A changed attribute is stored for each writer | True by the format, and not measured again. Writers do not talk, so each sends the new value, and records are stored as they were acknowledged. It counts towards the quota and goes with its step, so it is a limit |
 | A token's `expire` is carried out twice | [Fixed before](bugs/late-order-hit-the-next-run.md). The same for `share` was [a bug](bugs/late-share-brought-a-reader-back.md) |
 | `adopt` drops a rule; a damaged read skips a window; anyone can lock `command.lock` | Fixed before: [1](bugs/adopt-dropped-the-rule.md), [2](bugs/damaged-manifest-skipped-a-window.md), [3](bugs/command-lock-was-readable.md) |

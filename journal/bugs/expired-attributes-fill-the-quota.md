@@ -8,12 +8,12 @@
 
 **Fix.** Receipts are measured, as remains that no quota counts.
 
-Leaving attributes out of the count was tried and undone: a tester then stored 218 MB under a quota of 20. Now a deletion removes the files of changes on which the last deleted step does not build. Their empty witnesses stay, so a slow reader gets an error and no older value.
+**Not fixed** for attributes. Two fixes were tried and undone.
 
-A writer may repeat a long value by naming the step that sent it. So it now does that only while nobody can have replaced the value: a lone writer if it has given no other since, and one of several if it has given it in each step. After a dispute it sends all values again.
+1. They were left out of the count. A tester then stored 218 MB under a quota of 20.
+2. A deletion removed the files on which no later step builds. A writer may repeat a long value by naming the step that sent it, so it did that only while it knew of nobody who could have replaced it. The tester of that fix lost a saved attribute all the same: a forked worker had replaced it on the same seat, of which the parent knew nothing.
+   And 16 writers that gave a deck in every second step had to store it each time.
 
-**Cost.** Several writers with a rule of expiry send a long attribute again after each step that lacks it. A deletion reads the attributes that hold.
+A fix needs the pool to refuse an ending that names a value which may be gone.
 
-**Still open** for several writers whose run was opened with no rule, since they cannot know of `rm` or of a later rule. Having them all send again would store a deck for each writer whenever a field skips a step, which was [a bug](repeated-attributes-filled-the-store.md).
-
-**Test.** `tests/usage/test_remains.py` and `test_what_expiry_leaves_is_measured_and_its_attributes_count`. `test_the_attributes_of_steps_that_several_writers_gave_go_with_rm` is expected to fail.
+**Test.** `test_what_expiry_leaves_is_measured_and_its_attributes_count`, and the two tests in `tests/usage/test_remains.py` in which a writer gives a value again. `test_the_attributes_of_expired_steps_go` is expected to fail.

@@ -4,8 +4,10 @@
 
 **Cause.** For each step the assembler had all of the run's attributes in memory several times over, and merged them into ever larger files. It kept all of a step's texts until it wrote the index.
 
-**Fix.** It reads one file of attributes at a time, and keeps only those that it needs. It merges at most 16 MiB, and compares with the newest 64 MiB. The texts of each [range of names](wide-steps-exhausted-helpers.md) but the last go to a file of their own.
+**Fix.** It reads one file of attributes at a time, and keeps only those that it needs. It merges at most 64 MiB, and compares with the newest 128 MiB. The texts of each [range of names](wide-steps-exhausted-helpers.md) but the last go to a file of their own.
 
 **Test.** `WholeStepFiles.AttributesThatPileUpAreNotMergedWithoutLimit` and `test_a_step_of_many_long_texts`.
 
-**Cost.** A window has all of its run's attributes, so with over 32 MiB of those it waits, and `status` says why. Its snapshots stay. No format changes.
+A first limit of 16 MiB was too low. The tester of the fix replaced four attributes of 3.5 MB in turn, and their old values were never merged away (`WholeStepFiles.LongAttributesThatAreReplacedInTurnDoNotPileUp`).
+
+**Cost.** A window has all of its run's attributes, so it waits once their files have over 64 MiB, which is about 32 MiB of attributes at the least, and `status` says why. Its snapshots stay. No format changes.

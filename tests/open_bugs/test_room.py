@@ -48,9 +48,9 @@ def test_deleted_runs_leave_no_more_than_the_quota_in_a_bucket(make_pool, monkey
     expect(left < 3 * MIB, f"{left} bytes are left")
 
 
-@open_bug("one of several writers may yet name a value that another has replaced")
-def test_the_attributes_of_steps_that_several_writers_gave_go_with_rm(make_pool, connect):
-    pool = make_pool()
-    change_an_attribute_in_each_step(pool, connect(pool.file), 2)
-    pool.run("rm", "jet", "--before", 9)
+@open_bug("a writer may yet name a value that has been replaced")
+def test_the_attributes_of_expired_steps_go(pool, connect):
+    change_an_attribute_in_each_step(pool, connect(pool.file), 1, keep_last=1)
+    pool.down()
+    pool.run("upkeep", "jet")
     expect(bytes_in(pool.store / "jet/0/attributes") < 150 * KIB, "the attributes have stayed")

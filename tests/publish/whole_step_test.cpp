@@ -167,14 +167,23 @@ TEST_F(WholeStepFiles, AnAttributeThatDoesNotChangeIsStoredOnce) {
 }
 
 TEST_F(WholeStepFiles, AttributesThatPileUpAreNotMergedWithoutLimit) {
-  constexpr StepIndex kSteps = 10;
+  constexpr StepIndex kSteps = 22;
   const Attribute log{.reals = std::vector<double>(450'000, 0.1)};
   for (StepIndex step = 0; step < kSteps; ++step) {
     ASSERT_TRUE(note_attributes(*store, run.id, step, {{"", {{fmt::format("log{}", step), log}}}}));
   }
   const auto sizes = list_numbered(*store, layout::attribute_folder(run.id)).value();
-  for (const auto& [step, size] : sizes) EXPECT_LE(size, 5 * kMaxAttributeBytes);
+  for (const auto& [step, size] : sizes) EXPECT_LE(size, 17 * kMaxAttributeBytes);
   EXPECT_EQ(AttributeHistory(*store, run.id).at(kSteps).value().at("").size(), kSteps);
+}
+
+TEST_F(WholeStepFiles, LongAttributesThatAreReplacedInTurnDoNotPileUp) {
+  constexpr StepIndex kSteps = 14;
+  for (StepIndex step = 0; step < kSteps; ++step) {
+    const Attribute deck{.reals = std::vector<double>(400'000, 0.1 + static_cast<double>(step))};
+    ASSERT_TRUE(note_attributes(*store, run.id, step, {{"", {{fmt::format("deck{}", step % 4), deck}}}}));
+  }
+  EXPECT_TRUE(AttributeHistory(*store, run.id, 8 * kMaxAttributeBytes).at(kSteps));
 }
 
 TEST_F(WholeStepFiles, ALostChangeDoesNotBringTheOlderValueBack) {

@@ -38,13 +38,14 @@ def test_deleted_runs_leave_no_more_than_the_quota(pool):
     assert bytes_in(pool.store / "jet") < MIB
 
 
-@pytest.mark.parametrize("writers", [1, 2])
-def test_the_attributes_of_expired_steps_go(pool, connect, writers):
-    change_an_attribute_in_each_step(pool, connect(pool.file), writers, keep_last=1)
-    pool.down()
-    pool.run("upkeep", "jet")
-    assert steps_of(pool) == [9] and bytes_in(pool.store / "jet/0/attributes") < 150 * KIB
-    assert published(pool, "jet", 9)["u"].attributes == {"constant": "c" * KIB, **deck(9)}
+def test_a_writer_gives_a_value_again_that_another_connection_on_its_seat_has_replaced(pool, connect):
+    first, second = (connect(pool.file).open("jet", "0", writer=0, writers=1) for _ in range(2))
+    for number, (sim, mark) in enumerate([(first, "a"), (second, "b"), (second, "b")]):
+        write_step(sim, number, attributes=deck(mark))
+    published(pool, "jet", 2)
+    pool.run("rm", "jet", "--before", 2)
+    write_step(first, 3, attributes=deck("a"))
+    assert published(pool, "jet", 3)["u"].attributes == deck("a")
 
 
 def test_a_writer_gives_a_value_again_that_another_has_replaced_and_expiry_has_taken(pool, connect):

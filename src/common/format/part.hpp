@@ -77,12 +77,6 @@ struct RepeatedAttribute {
 };
 using RepeatedAttributes = std::map<AttributeName, RepeatedAttribute>;
 
-// Whether a value that has been replaced goes with the steps that had it. A writer then names only a value
-// that nobody can have replaced, so one of several must have given it in each step since.
-inline bool forgets_replaced_attributes(const Declaration& run) {
-  return run.writers == 1 || (run.writers > 1 && run.expiry.is_set());
-}
-
 inline Digest digest_of_attribute(const Attribute& value) { return digest_of(bytes_of(serialize(value))); }
 
 struct PartTable {

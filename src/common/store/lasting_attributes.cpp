@@ -1,7 +1,5 @@
 #include "common/store/lasting_attributes.hpp"
 
-#include <set>
-
 #include "common/base/fork_lock.hpp"
 #include "common/format/layout.hpp"
 #include "common/store/packed_parts.hpp"
@@ -13,8 +11,8 @@ namespace {
 
 constexpr size_t kMostAttributeLayers = 64;
 // Attributes with new names pile up without limit, so a helper never has all of a run's in memory.
-constexpr uint64_t kMostMergedBytes = 4 * kMaxAttributeBytes;
-constexpr uint64_t kMostComparedBytes = 4 * kMostMergedBytes;  // A value that lies deeper is stored again.
+constexpr uint64_t kMostMergedBytes = 16 * kMaxAttributeBytes;
+constexpr uint64_t kMostComparedBytes = 2 * kMostMergedBytes;  // A value that lies deeper is stored again.
 // Of an empty file beside each file of changes. Without it, a lost one would bring older values back.
 constexpr const char* kWitnessSuffix = ".written";
 
@@ -170,32 +168,6 @@ Result<StepAttributes> recall_attributes(Store& store, const RunId& run, StepInd
       return fail(read.error());
   }
   return values;
-}
-
-// A later step builds only on the files that the last of these steps does, and on later ones.
-Result<> forget_attributes(Store& store, const Declaration& declaration, const StepRange& steps,
-                           StepIndex deleted_from) {
-  if (!forgets_replaced_attributes(declaration) || steps.from >= steps.to) return {};
-  const RunId& run = declaration.id;
-  AttributeHistory history(store, run);
-  const auto add_files_of = [&](StepIndex step, std::set<StepIndex>& files) {
-    return history.walk(
-        step, [&](StepIndex earlier, const auto& /*layer*/) { return files.insert(earlier).second; });
-  };
-  std::set<StepIndex> needed;
-  const Result<AttributeHistory::Damage> damage = add_files_of(steps.to - 1, needed);
-  if (!damage) return fail(damage.error());
-  if (*damage || needed.empty()) return {};
-  std::set<StepIndex> files;
-  if (deleted_from < steps.from) {
-    if (const auto older = add_files_of(steps.from - 1, files); !older) return fail(older.error());
-  }
-  for (StepIndex step = steps.from; step < *needed.rbegin(); ++step) files.insert(step);
-  for (const StepIndex step : files) {  // The oldest first, so that a second attempt finds the rest.
-    if (step < deleted_from || needed.contains(step)) continue;
-    if (Result<> removed = store.remove(layout::attributes(run, step)); !removed) return removed;
-  }
-  return {};
 }
 
 Result<> AttributeHistory::load(StepIndex step, Layers& layers) {

@@ -1,10 +1,10 @@
 // An attribute that comes with a whole step holds until a later step gives another value or withdraws it. A
-// step that changes any leaves a file of its changes outside its own folder, which stays for as long as
-// a later step needs it. Every call blocks.
+// step that changes any leaves a file of its changes outside its own folder, where deleting steps does not
+// reach. Every call blocks.
 #pragma once
 
 #include "common/format/part.hpp"
-#include "common/store/deletions.hpp"
+#include "common/store/store.hpp"
 
 namespace tp {
 
@@ -29,10 +29,6 @@ Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const S
 // The values that these stand for, as far as the first `published` steps have them.
 Result<StepAttributes> recall_attributes(Store& store, const RunId& run, StepIndex published,
                                          const RepeatedAttributes& repeated);
-
-// Removes the files that no step needs once these are deleted. So are all from `deleted_from` up to them.
-Result<> forget_attributes(Store& store, const Declaration& declaration, const StepRange& steps,
-                           StepIndex deleted_from);
 
 // Thread-safe. It remembers the files that it read last, since the next step mostly needs the same.
 class AttributeHistory {

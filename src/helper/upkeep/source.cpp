@@ -6,7 +6,7 @@ namespace tp::upkeep {
 namespace {
 
 // A window's plan has several copies of those of several steps in memory.
-constexpr uint64_t kMostAttributesOfAStep = 8 * kMaxAttributeBytes;
+constexpr uint64_t kMostAttributesOfAStep = 16 * kMaxAttributeBytes;
 
 Result<std::shared_ptr<const Manifest>> published_manifest(Store& store, const Declaration& run,
                                                            StepIndex index) {

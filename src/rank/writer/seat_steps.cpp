@@ -113,7 +113,7 @@ Result<PartJob> SeatSteps::cut_ending(const AttemptRef& attempt) {
   attempt->marks = attempt->catalog->given_marks();
   attempt->raw_ending_bytes = attempt->cutter.held_bytes() + attempt->catalog->attribute_bytes();
   if (!attempt->cutter.has_values()) unasked_bytes_ += SlabCache::capacity_for(attempt->raw_ending_bytes);
-  SentAttributes::Sorted sorted = sent_.sort(declaration_, attempt->index, attempt->catalog->attributes());
+  SentAttributes::Sorted sorted = sent_.sort(attempt->index, attempt->catalog->attributes());
   attempt->long_attributes = std::move(sorted.fresh);
   return PartJob{attempt, std::move(attempt->catalog), attempt->cutter.cut(), {}, std::move(sorted.repeated)};
 }

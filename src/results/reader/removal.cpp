@@ -93,24 +93,6 @@ Result<> remove_late_dates(const Run& run, std::span<const StepIndex> steps) {
   });
 }
 
-// They are marked as deleted by now.
-Result<> remove_attributes(const Run& run, std::span<const StepIndex> steps) {
-  if (steps.empty() || !forgets_replaced_attributes(run.declaration())) return {};
-  std::vector<StepRange> each;
-  for (const StepIndex step : steps) each.push_back({step, step + 1});
-  Marks going;
-  going.add(each);
-  return read_marks(run.store(), run.id()).and_then([&](const Marks& marks) {
-    Result<> done;
-    for (const StepRange& range : going.deleted) {
-      const auto mark = std::ranges::upper_bound(marks.deleted, range.from, {}, &StepRange::to);
-      if (done && marks.cover(range.from))
-        done = forget_attributes(run.store(), run.declaration(), range, mark->from);
-    }
-    return done;
-  });
-}
-
 // If the store has room for their mark but not for their digests, the steps keep the manifests and indexes
 // that have those, and `removed` says so.
 Result<> write_tombstones(const Run& run, std::span<const StepRange> steps, const ManifestSizes& sizes,
@@ -124,9 +106,8 @@ Result<> write_tombstones(const Run& run, std::span<const StepRange> steps, cons
   };
   const Result<> kept = store.overlap(there.size(), keep_digests);
   if (!kept && kept.error().code != Code::kNoSpace) return kept;
-  Result<> done = mark_deleted(store, run.id(), steps)
-                      .and_then([&] { return remove_late_dates(run, there); })
-                      .and_then([&] { return remove_attributes(run, there); });
+  Result<> done =
+      mark_deleted(store, run.id(), steps).and_then([&] { return remove_late_dates(run, there); });
   for (size_t at = 0; done && !kept && at < there.size(); ++at)
     done = remove_files(store, run.id(), there[at], removed, Indexes::kStay);
   for (size_t at = 0; done && at < there.size(); ++at) {

@@ -24,11 +24,9 @@ int64_t Step::number_of(const Manifest& manifest) const {
 
 Result<Step> Step::with_attributes() const {
   if (!manifest().whole) return *this;
-  return attributes_->at(manifest().step)
-      .map([this](const StepAttributes& attributes) {
-        return Step(store_, info_, fields_->with(attributes), attributes_);
-      })
-      .map_error([this](const Error& error) { return explain(manifest(), error); });
+  return attributes_->at(manifest().step).map([this](const StepAttributes& attributes) {
+    return Step(store_, info_, fields_->with(attributes), attributes_);
+  });
 }
 
 Result<std::vector<const FieldResult*>> Step::load(std::span<const uint32_t> ids) const {
