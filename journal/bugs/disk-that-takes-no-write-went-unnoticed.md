@@ -12,6 +12,6 @@ Each time, `status` said that the pool was healthy and bore one failure.
 - If none ends for 5 s, and a further second for each 8 MiB that waits, the disk counts as hung, just as if a read did.
 - If the last write of a block failed, and not for want of space, the disk is an alert and does not count in what the pool bears. Its partners still count on what it can read. A member whose write fails already left its ledger.
 
-**Cost.** In a pool with no load, the alert outlasts the disk's repair until the next block. A trial write would leave an entry that the next start could find.
+At first that alert lasted until the next block, so a mended pool with no load bore no failure, which `test_blocks_out_of_reach.py` showed. Such a disk is now tried twice a second, with a file of one byte.
 
 **Tests.** `test_a_member_whose_syncs_hang_is_replaced` and `test_a_disk_that_takes_no_write_is_an_alert_until_it_takes_one`.

@@ -81,7 +81,7 @@ def test_a_disk_that_takes_no_write_is_an_alert_until_it_takes_one(make_site, co
     wait_until(lambda: "failing disk" in status_after_a_send(), what="the alert")
     assert "now bears 0" in site.run("status").stdout
     site.mend_files()
-    wait_until(lambda: "failing disk" not in status_after_a_send(), what="the alert to end")
+    wait_until(lambda: "failing disk" not in site.run("status").stdout, what="the alert to end")
 
 
 @pytest.mark.parametrize("order", [None, ("revoke", "ann"), ("failures", 2)])

@@ -35,6 +35,10 @@ class Journal {
     read(entry,
          [done = std::move(done)](const Result<Buffer>& bytes) { done(bytes.map([](const Buffer&) {})); });
   }
+  // Fails if the disk takes no write. It leaves nothing behind. A journal that cannot tell says so at once.
+  virtual void try_writing(const std::function<void(Result<>)>& done) {
+    done(fail(Code::kInvalid, "it cannot tell"));
+  }
   // Lets the entry's space be reused. A read that was started before still completes.
   virtual void release(EntryId entry) = 0;
   // Bytes of the disk that its entries keep from reuse, or will once they are written. A few small entries

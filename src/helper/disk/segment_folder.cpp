@@ -156,6 +156,17 @@ Result<> SegmentFolder::probe(const Place& place) const {
   return read_past_caches(place, kEntryHeaderBytes).map([](const auto& /*start*/) {});
 }
 
+Result<> SegmentFolder::try_writing() const {
+  constexpr const char* kName = ".trial";
+  const SystemResult<> written =
+      Descriptor::open(folder_->number(), kName, O_RDWR | O_CREAT | O_NOFOLLOW)
+          .and_then([](const Descriptor& file) { return write_durably(file, {Buffer(std::string("x"))}); });
+  ::unlinkat(folder_->number(), kName, 0);
+  if (!written)
+    return fail(Code::kUnavailable, "cannot write in {}: {}", path_.string(), written.error().message());
+  return {};
+}
+
 Result<> SegmentFolder::verify(const Place& place) const {
   return read_past_caches(place, kEntryHeaderBytes + place.size).and_then([&](const auto& bytes) {
     return bytes ? entry_in(*bytes, place).map([](const Buffer& /*sound*/) {}) : Result<>();

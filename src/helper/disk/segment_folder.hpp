@@ -23,6 +23,7 @@ class SegmentFolder {
   [[nodiscard]] Result<Recovered> recover(Salt segment) const;
   [[nodiscard]] Result<Buffer> read(const Place& place) const;
   [[nodiscard]] Result<> probe(const Place& place) const;
+  [[nodiscard]] Result<> try_writing() const;
   [[nodiscard]] Result<> verify(const Place& place) const;
   void remove(Salt segment) const;
   // The reserve is a file of zeros, which can become a segment. Both give false if they fail.

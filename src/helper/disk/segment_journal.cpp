@@ -76,6 +76,9 @@ class SegmentJournal final : public Journal {
   void verify(EntryId entry, std::function<void(Result<>)> done) override {
     examine(&SegmentFolder::verify, entry, std::move(done));
   }
+  void try_writing(const std::function<void(Result<>)>& done) override {
+    syncers_.add([this, done] { courier_.deliver(std::bind_front(done, folder_.try_writing())); });
+  }
   void release(EntryId entry) override { catalog_.release(entry); }
   [[nodiscard]] uint64_t footprint() const override { return catalog_.footprint() + waiting_bytes_; }
   [[nodiscard]] uint64_t room_on_disk() override;

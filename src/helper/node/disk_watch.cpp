@@ -65,6 +65,7 @@ Task<> DiskWatch::watch_writes() {
     const bool hangs = looks >= kHung / kProbeInterval + writes.bytes_under_way / kLeastBytesPerLook;
     if (hangs) note_failure("a write hangs", fails_until_);
     has_hung_write_ = hangs;
+    journal_.try_again();
   }
 }
 

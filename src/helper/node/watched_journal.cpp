@@ -16,4 +16,12 @@ void WatchedJournal::append_all(std::vector<Buffers> entries, std::function<void
                       });
 }
 
+void WatchedJournal::try_again() {
+  if (!writes_->has_last_failed || is_short_of_space() || std::exchange(writes_->is_on_trial, true)) return;
+  journal_.try_writing([writes = writes_](const Result<>& outcome) {
+    writes->is_on_trial = false;
+    if (outcome) writes->has_last_failed = false;
+  });
+}
+
 }  // namespace tp

@@ -14,11 +14,14 @@ class WatchedJournal final : public Journal {
     uint64_t ended = 0;
     uint64_t bytes_under_way = 0;
     bool has_last_failed = false;
+    bool is_on_trial = false;
   };
 
   explicit WatchedJournal(Journal& journal) : journal_(journal) {}
 
   [[nodiscard]] const Writes& writes() const { return *writes_; }
+  // If the last write has failed, finds out whether one would work now.
+  void try_again();
 
   void append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) override;
   std::vector<EntryId> recovered() override { return journal_.recovered(); }
