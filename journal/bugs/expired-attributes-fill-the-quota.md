@@ -12,7 +12,7 @@
 
 1. They were left out of the count. A tester then stored 218 MB under a quota of 20.
 2. A deletion removed the files on which no later step builds. A writer may repeat a long value by naming the step that sent it, so it did that only while it knew of nobody who could have replaced it. The tester of that fix lost a saved attribute all the same: a forked worker had replaced it on the same seat, of which the parent knew nothing.
-   And 16 writers that gave a deck in every second step had to store it each time.
+   Steps that were saved ahead of a dispute lost it too. And 16 writers that gave a deck in every second step had to store it each time.
 
 A fix needs the pool to refuse an ending that names a value which may be gone.
 
