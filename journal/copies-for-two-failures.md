@@ -34,6 +34,10 @@ The first is [mended](shrinking-while-waiting.md#a-record-that-leaves-alone): on
 The other two remain, and the link is still 95% full. So with four senders (`two-copies-full`) bursts still overlap at times: three runs gave 1.65, 2.59 and 1.49 times the stall with one failure.
 `tests/place/slow_block_test.cpp` has the second as an expected failure. A shared uplink has neither, since it sees the whole machine's queue.
 
+Private uplinks now [start slowly](bugs/commit-in-doubt-on-a-full-link.md), so a full link no longer has a chunk of each copy on it. In `simulate --jam`, whose link needs 16 s, the worst stall fell from 27.7 s to about 21.
+They still send about 127 MB for 105 and some small blocks, mostly because copies are taken back after lost packets. Judging a copy by others that are still on their way changed nothing there, and did not mend the expected failure,
+whose copies are late before their first chunk has arrived. The benchmark above was not run again.
+
 ## Options
 
 | Question | Option | Outcome |

@@ -22,4 +22,6 @@ That makes the failure rarer, and does not prove it gone: a rank that begins afr
 **Tried without a clear gain.** The wider evidence of a quick link alone left 1 of 48 seeds over 2 s, against 2 of 48. Hedging helpers' unacknowledged second copies early as well was no better than noise, and would send bytes again on a full link.
 
 **A seed shows it again.** After other fixes had drawn the seeds anew, seed 98 of `--long-queue` added 2,057 ms. A private uplink asked the helper with 53 ms of delay for its prepare, so the commit was put off to the next attempt.
-That rank changes its values after each BUSY, and so had to queue once more. Not putting off a block whose values have changed before is the next thing to try. Later fixes drew the seeds anew once more, and all 120 now pass. That is no fix, and the bug has no test.
+That rank changes its values after each BUSY, and so had to queue once more. Seed 24 of `--hog` later showed the same.
+
+So a block whose values have changed before is no longer put off. Its commit may then have only 0.9 s, as a second attempt's always could. That removes one way to lose an attempt, and such a rank can still lose one to a hedge.

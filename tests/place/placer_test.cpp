@@ -155,6 +155,28 @@ TEST_F(AfterAQueue, ASenderWhoseOwnLinkMayBeSlowKeepsItsPatience) {
   EXPECT_EQ(offers.size(), 1);
 }
 
+TEST_F(AfterAQueue, OneHelperThatIsSlowToFailEarnsNoLongPause) {
+  const auto refuse_newest = [this] {
+    const size_t before = offers.size();
+    offers.back().caller.refuse({Code::kUnavailable, "the helper is draining"});
+    loop.run_for(kQueueSlack);
+    ASSERT_EQ(offers.size(), before + 1);
+  };
+  for (int i = 0; i < 3; ++i) refuse_newest();
+  const size_t cut_off = offers.size() - 1;
+  size_t answered = offers.size();
+  const auto put_others_off_for = [&](Duration time) {
+    for (const Instant end = loop.now() + time; loop.now() < end; loop.run_for(1ms)) {
+      while (answered < offers.size()) offers[answered++].caller.reply(PieceAnswer{1, 10, {}});
+    }
+  };
+  put_others_off_for(kMemory);
+  const size_t before = offers.size();
+  offers[cut_off].caller.refuse({Code::kUnavailable, "the connection was closed"});
+  put_others_off_for(kLeastLate + kQueueSlack);
+  EXPECT_GT(offers.size(), before);
+}
+
 class Unacknowledged : public AfterAQueue {
   bool is_stuck(LinkId /*link*/, Duration /*time*/) override { return true; }
 };

@@ -16,6 +16,9 @@ class ScriptedPool : public testing::Test, private Network {
     Caller caller;
   };
 
+  explicit ScriptedPool(bool has_neighbours = false) : has_neighbours_(has_neighbours) {}
+
+  virtual void on_frame(const Address& /*to*/, const Frame& /*frame*/, const Caller& /*caller*/) {}
   void start_helpers(const std::vector<Address>& helpers) {
     View view{1, {}};
     for (const Address& helper : helpers) view.helpers.push_back({helper, 0});
@@ -45,12 +48,14 @@ class ScriptedPool : public testing::Test, private Network {
     return links_.size();
   }
   void send(LinkId link, Frame frame) override {
+    on_frame(links_.at(link - 1), frame, Caller(back_, link, frame.call, {}, {}));
     if (frame.type != OfferPiece::kType) return;
     offers.push_back({links_.at(link - 1), deserialize<OfferPiece>(frame.head.span()).value(),
                       Caller(back_, link, frame.call, {}, {})});
   }
   void close(LinkId /*link*/) override {}
 
+  bool has_neighbours_;
   Back back_;
   std::vector<Address> links_;
 
@@ -60,7 +65,8 @@ class ScriptedPool : public testing::Test, private Network {
   Rpc rpc{loop, *this};
   Peers peers{rpc};
   Routes routes{1};
-  Placer placer{loop, rpc, peers, routes, {[] {}, [](auto&&...) {}, [] {}, [](auto&&...) {}}};
+  Placer placer{loop,           rpc, peers, routes, {[] {}, [](auto&&...) {}, [] {}, [](auto&&...) {}},
+                has_neighbours_};
 };
 
 }  // namespace tp::test

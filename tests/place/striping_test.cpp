@@ -40,6 +40,7 @@ class Stripes : public test::ScriptedPool {
   }
 
   void answer(const Offer& offer) {
+    if (offer.to == hung) return offer.caller.reply(PieceAnswer{.not_now_ms = as_ms(kIdleTime)});
     const auto domain = static_cast<uint32_t>(std::stoi(offer.to));
     PieceAnswer answer{.domain = domain};
     for (const uint64_t size : offer.piece.records)
@@ -65,6 +66,7 @@ class Stripes : public test::ScriptedPool {
   std::deque<Waitlist::Block> blocks;
   bool lacks_a_rank = false;
   uint32_t failures = 1;  // As the helpers know it.
+  Address hung;           // Its credit is used up.
   size_t served = 0;
   std::vector<Slots> parities;
 };
@@ -91,6 +93,15 @@ TEST_F(Stripes, TwoFailuresTakeTwoParitiesAndAllOfFiveDomains) {
   serve();
   EXPECT_THAT(parities, ElementsAre(Slots{0, 1, 2}, Slots{0, 1, 2}));
   EXPECT_EQ(offers.back().piece.parity_row, 1);
+  EXPECT_EQ(placed(), 3);
+}
+
+TEST_F(Stripes, OneThatNeedsEveryDomainDoesNotWaitForAHungDisk) {
+  start_domains(5);
+  routes.note_failures(2);
+  hung = "3";
+  for (int i = 0; i < 3; ++i) submit(100);
+  for (const Instant end = loop.now() + kMostLate; loop.now() < end; loop.run_for(1ms)) serve();
   EXPECT_EQ(placed(), 3);
 }
 

@@ -44,10 +44,7 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
     add_test(NAME simulation.wide_private_${seed} COMMAND simulate --first ${seed} --wide-private)
     set_tests_properties(simulation.wide_${seed} simulation.wide_private_${seed} PROPERTIES LABELS unit TIMEOUT ${hang_s})
   endforeach()
-  # An open bug, which about half of the seeds show: see journal/bugs/commit-in-doubt-on-a-full-link.md.
-  add_test(NAME simulation.jam COMMAND sh -c
-    "test \"$(\"$0\" --seeds 20 --jobs ${jobs} --jam | grep -o 'FAILED [a-z_]*' | sort -u)\" = 'FAILED one_fault_leaves_no_doubt'"
-    $<TARGET_FILE:simulate>)
+  add_test(NAME simulation.jam COMMAND simulate --seeds 20 --jobs ${jobs} --jam)
   set_tests_properties(simulation.jam PROPERTIES LABELS unit TIMEOUT ${hang_s})
   add_test(NAME simulation.herd COMMAND simulate --seeds 2 --jobs 2 --herd)
   set_tests_properties(simulation.herd PROPERTIES LABELS unit TIMEOUT ${hang_s})

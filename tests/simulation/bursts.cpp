@@ -108,7 +108,6 @@ Task<> play_wide(Scene& scene, bool private_and_narrow) {
 Task<> play_jam(Scene& scene) {
   constexpr Duration kOnTheWire = 16s;
   constexpr Duration kBurstAt = 1s;
-  constexpr uint64_t kMostDoubts = 12;
   seat_a_job(scene);
   scene.seating.sharing = 0;
   for (int i = 0; i < 100; ++i) scene.cluster.add();
@@ -120,17 +119,13 @@ Task<> play_jam(Scene& scene) {
   append(ranks, plan_steps(scene.history, {"early", "0"}, 32, 32, times));
   scene.seating.ranks_on_a_machine = ranks.size();
   scene.add_machine().site.link_bytes_per_second = kOneMachineBytes / to_seconds(kOnTheWire);
-  scene.answers.most_stall = 2 * kOnTheWire + 3s;
-  scene.answers.allows_doubt = true;  // Until the end, so that the other checks are made.
+  scene.answers.most_stall = kOnTheWire * 3 / 2 + 3s;
   scene.add_ranks(std::move(ranks));
   co_await sleep(scene.loop, kBurstAt + 1s);
   for (Host& host : scene.cluster.hosts | std::views::drop(8)) scene.cluster.drain(host);
   Ending ending(scene);
   co_await ending.every_send_ends(60s);
   co_await ending.drains_finish();
-  const uint64_t doubts = scene.scheduler.counters["answer_in_doubt"];
-  scene.scheduler.require(doubts <= kMostDoubts, "doubts_stay_few", "{} sends ended in doubt", doubts);
-  scene.scheduler.require(doubts == 0, "one_fault_leaves_no_doubt", "{} sends ended in doubt", doubts);
   scene.scheduler.stop();
 }
 

@@ -48,7 +48,7 @@ void Rpc::close(LinkId link) {
 void Rpc::call_raw(LinkId link, uint16_t type, std::string head, CallOptions options, Done done) {
   const CallKey key{link, ++last_call_};
   Pending& pending = pending_[key] = {options.patience, std::move(options.on_progress),
-                                      std::move(options.is_awaited), std::move(done)};
+                                      std::move(options.is_awaited), std::move(done), loop_.now()};
   if (!is_open(link)) return fail_calls(link, {Code::kUnavailable, "the connection is closed"});
   arm(key, pending);
   network_.send(link, {static_cast<uint8_t>(FrameKind::kRequest), type, key.second, Buffer(std::move(head)),
@@ -60,7 +60,7 @@ void Rpc::ask_if_awaited(const Caller& caller, Duration patience, std::function<
   const auto take = [done = std::move(done)](const Result<Buffer>& head) {
     done(head && deserialize<bool>(head->span()).value_or(false));
   };
-  arm(key, pending_[key] = {.patience = patience, .done = take});
+  arm(key, pending_[key] = {.patience = patience, .done = take, .began = loop_.now()});
   network_.send(
       key.first,
       {static_cast<uint8_t>(FrameKind::kIsAwaited), 0, key.second, Buffer(serialize(caller.call_)), {}});
@@ -82,10 +82,16 @@ void Rpc::arm(CallKey key, Pending& pending, int extensions) {
   });
 }
 
+void Rpc::note_round_trip(const Pending& pending) {
+  const Duration took = loop_.now() - pending.began;
+  round_trip_ = std::min(took, round_trip_.value_or(took));
+}
+
 void Rpc::finish(CallKey key, const Result<Buffer>& result) {
   auto node = pending_.extract(key);
   if (node.empty()) return;
   loop_.cancel(node.mapped().timer);
+  if (result) note_round_trip(node.mapped());
   node.mapped().done(result);
 }
 
@@ -130,6 +136,7 @@ void Rpc::on_frame(LinkId link, const Principal& peer, Frame frame) {
       const auto pending = pending_.find(key);
       const Result<uint64_t> progress = deserialize<uint64_t>(frame.head.span());
       if (pending == pending_.end() || !progress) return;
+      note_round_trip(pending->second);
       arm(key, pending->second);
       if (pending->second.on_progress) pending->second.on_progress(*progress);
     }

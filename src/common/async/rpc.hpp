@@ -92,6 +92,8 @@ class Rpc final : private Network::Handler {
   }
   // Since anything last came back on an open link, or else since it was opened.
   [[nodiscard]] Duration silence(LinkId link) const { return loop_.now() - opened_.at(link); }
+  // The least that any call has taken.
+  [[nodiscard]] Duration round_trip() const { return round_trip_.value_or(0ms); }
   // Calls that wait on the link fail with kUnavailable.
   void close(LinkId link);
 
@@ -155,6 +157,7 @@ class Rpc final : private Network::Handler {
     std::function<void(uint64_t)> on_progress;
     std::function<void(std::function<void(bool)>)> is_awaited;
     Done done;
+    Instant began;
     Loop::TimerId timer = 0;
   };
   struct Service {
@@ -164,6 +167,7 @@ class Rpc final : private Network::Handler {
   using CallKey = std::pair<LinkId, uint64_t>;
 
   void arm(CallKey key, Pending& pending, int extensions = 3);
+  void note_round_trip(const Pending& pending);
   void finish(CallKey key, const Result<Buffer>& result);
   void fail_calls(LinkId link, const Error& why);
   void dispatch(LinkId link, const Principal& peer, const Frame& frame);
@@ -179,6 +183,7 @@ class Rpc final : private Network::Handler {
   CallsInProgress in_progress_;
   std::vector<std::function<void(LinkId)>> link_lost_;
   uint64_t last_call_ = 0;
+  std::optional<Duration> round_trip_;
 };
 
 }  // namespace tp

@@ -1,6 +1,11 @@
 #include "common/place/flight.hpp"
 
 namespace tp {
+namespace {
+
+constexpr Duration kLongQueue = 2 * kQueueSlack;
+
+}  // namespace
 
 Flight::Flight(const Buffers& bytes, Instant now, bool asks_first)
     : bytes_(bytes),
@@ -11,6 +16,32 @@ Flight::Flight(const Buffers& bytes, Instant now, bool asks_first)
   if (!goes_with_offer()) return;
   sent_ = size_;
   parts_.emplace_back(size_, now);
+}
+
+void Flight::start_slowly(uint64_t bytes, Duration distance) {
+  gentle_bytes_ = bytes;
+  distance_ = distance;
+  is_starting_ = true;
+}
+
+void Flight::end_start() {
+  is_starting_ = false;
+  gentle_bytes_.reset();
+  *granted_ += std::exchange(on_its_way_, 0ms);  // Its pace counts from here.
+}
+
+bool Flight::is_held_back(Instant now) const {
+  if (is_starting()) return granted_ && now - *granted_ >= 2 * distance_ + kQueueSlack;
+  return last_part_queued_ && !has_arrived();
+}
+
+void Flight::go_gently(Duration distance) {
+  gentle_bytes_ = kLeastPartBytes;
+  distance_ = distance;
+}
+
+bool Flight::may_have_met_a_queue(Instant now) const {
+  return is_starting() && on_wire() > 0 && now - waits_since() >= distance_ + kLongQueue;
 }
 
 Buffers Flight::next_part(uint64_t room, Instant now) {
@@ -52,10 +83,19 @@ std::optional<Flight::Delivery> Flight::note_arrived(uint64_t bytes, Instant now
     delivery->latency = now - left;
     on_its_way_ = now - *granted_;
   }
-  if (gentle_bytes_ && delivery) {
-    const bool queues = delivery->latency > 2 * kQueueSlack;
-    gentle_bytes_ =
-        std::min(queues ? *gentle_bytes_ + kLeastPartBytes / 16 : *gentle_bytes_ * 3 / 2, kPieceBytes);
+  if (is_starting_ && delivery) {
+    *gentle_bytes_ *= delivery->latency < distance_ + kQueueSlack / 2 ? 4 : 2;
+    // Had a part waited so long on the link, the copy would have ended. A busy process needs few messages.
+    if (*gentle_bytes_ >= kChunkBytes || delivery->latency > distance_ + kLongQueue + kQueueSlack)
+      end_start();
+  } else if (gentle_bytes_ && delivery) {
+    last_part_queued_ = delivery->latency > distance_ + kLongQueue;
+    if (delivery->latency > distance_ + 2 * kLongQueue) {  // As long as a lost packet takes.
+      gentle_bytes_ = std::max(*gentle_bytes_ / 2, kLeastPartBytes / 4);
+    } else {
+      gentle_bytes_ = std::min(
+          last_part_queued_ ? *gentle_bytes_ + kLeastPartBytes / 16 : *gentle_bytes_ * 3 / 2, kPieceBytes);
+    }
   }
   return delivery;
 }
@@ -77,7 +117,7 @@ Instant Flight::due(Duration late_after, Duration usual_long_receipt) const {
 }
 
 bool Flight::crawls(Duration late_after, Duration usual, Instant now) const {
-  if (gentle_bytes_ && usual == 0ms) return false;  // Nothing shows that another helper would do better.
+  if (gentle_bytes_) return false;  // Its pace is its sender's choice.
   if (!seconds_per_byte(now) || has_arrived() || now - *granted_ < late_after) return false;
   const double rest = *seconds_per_byte(now) * static_cast<double>(size_ - arrived_);
   return rest > to_seconds(late_after + kLateFactor * usual);

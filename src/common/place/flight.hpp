@@ -16,9 +16,17 @@ class Flight {
   // The piece's bytes must outlive it. A small piece goes with its offer unless it `asks_first`, and so
   // counts as sent.
   Flight(const Buffers& bytes, Instant now, bool asks_first = false);
-  // For a sender whose own link drops packets. It has one small part on the wire at a time, which grows
-  // slowly while a queue forms.
-  void go_gently() { gentle_bytes_ = kLeastPartBytes; }
+  // With either of these two it has one small part on the wire at a time. A round trip takes `distance` with
+  // no queue. The first is for a sender that may have hundreds like it on its link: parts grow quickly to a
+  // chunk.
+  void start_slowly(uint64_t bytes, Duration distance);
+  void end_start();
+  // For a sender whose own link is full: parts grow slowly while a queue forms.
+  void go_gently(Duration distance = 0ms);
+  [[nodiscard]] bool is_starting() const { return is_starting_ && !has_arrived(); }
+  // True if its small parts cost it time.
+  [[nodiscard]] bool is_held_back(Instant now) const;
+  [[nodiscard]] bool may_have_met_a_queue(Instant now) const;
 
   [[nodiscard]] bool goes_with_offer() const { return goes_with_offer_; }
   [[nodiscard]] bool is_granted() const { return granted_.has_value(); }
@@ -69,6 +77,9 @@ class Flight {
   uint64_t size_;
   bool goes_with_offer_;
   std::optional<uint64_t> gentle_bytes_;
+  bool is_starting_ = false;
+  bool last_part_queued_ = false;
+  Duration distance_{0};
   uint64_t sent_ = 0;
   uint64_t arrived_ = 0;
   size_t buffer_ = 0;  // With the next byte to send, which is at `offset_`.

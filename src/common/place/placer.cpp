@@ -3,12 +3,13 @@
 
 namespace tp {
 
-Placer::Placer(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Hooks hooks)
+Placer::Placer(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Hooks hooks, bool has_neighbours)
     : loop_(loop),
       rpc_(rpc),
       peers_(peers),
       routes_(routes),
       hooks_(std::move(hooks)),
+      has_neighbours_(has_neighbours),
       last_copy_(loop.random() >> 1U) {}
 
 Placer::~Placer() {
@@ -188,6 +189,23 @@ std::optional<ViewEntry> Placer::choose(Job& job) {
   return routes_.for_copy(piece.run, width, job.taken(), now, keeps_apart(piece), job.tried, bearable_wait);
 }
 
+// After a hedge even a small piece waits for credit, which tells a slow helper from a dead one. So does a
+// stripe's: else it would fill the window until it is synced, and a refusal would waste its bytes.
+Flight Placer::flight_for(const Job& job) {
+  const bool is_bulk = job.piece.stripe && job.size >= kLeastStripedBytes;
+  const bool own_link_is_full = job.unreached.size() > routes_.failures();
+  // The floors of all the neighbours' windows could take the link seconds, and drown their commits.
+  const uint64_t first_part = window() - kChunkBytes + kLeastPartBytes;
+  const bool starts_slowly = has_neighbours_ && first_part < std::min(kChunkBytes, job.size / 2);
+  Flight flight(job.piece.bytes, loop_.now(), is_bulk || job.hedges > 0 || own_link_is_full || starts_slowly);
+  if (own_link_is_full) {
+    flight.go_gently(rpc_.round_trip());
+  } else if (starts_slowly) {
+    flight.start_slowly(first_part, rpc_.round_trip());
+  }
+  return flight;
+}
+
 void Placer::start_copy(Job& job) {
   Piece& piece = job.piece;
   const Instant now = loop_.now();
@@ -208,15 +226,9 @@ void Placer::start_copy(Job& job) {
 
   const uint64_t number = ++last_copy_;
   const bool counts = !std::exchange(job.counted, true);
-  // After a hedge even a small piece waits for credit, which tells a slow helper from a dead one. So does a
-  // stripe's: else it would fill the window until it is synced, and a refusal would waste its bytes.
-  const bool is_bulk = piece.stripe && job.size >= kLeastStripedBytes;
-  const bool own_link_drops = job.unreached.size() > routes_.failures();
-  Flight flight(piece.bytes, now, is_bulk || job.hedges > 0 || own_link_drops);
-  if (own_link_drops) flight.go_gently();
   Copy& copy = copies_
                    .emplace(number, Copy{job, to->address, to->domain, to->life, peers_.link(to->address), 0,
-                                         counts, flight})
+                                         counts, flight_for(job)})
                    .first->second;
   const bool whole = copy.flight.goes_with_offer();
   if (!whole) copy.bulk = peers_.link(copy.to, Traffic::kBulk);

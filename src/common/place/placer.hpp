@@ -67,7 +67,8 @@ class Placer {
   // The piece is given up, with no callback, when the last copy of this goes. That must precede the Placer.
   using Ticket = std::shared_ptr<void>;
 
-  Placer(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Hooks hooks);
+  // It `has_neighbours` if each rank of its machine may have a Placer of its own.
+  Placer(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Hooks hooks, bool has_neighbours = false);
   Placer(const Placer&) = delete;
   Placer& operator=(const Placer&) = delete;
   ~Placer();
@@ -105,9 +106,10 @@ class Placer {
     std::vector<ViewEntry> holders;
     std::vector<uint64_t> disks;
     std::vector<ViewEntry> silent;  // The last helpers that were late without a word, one for each failure.
-    std::set<Address> unreached;    // Packets to them were lost.
+    std::set<Address> unreached;    // Packets to them were lost, or waited in a queue.
     std::set<Address> tried;        // In vain, from its first outright failure on.
-    size_t copies = 0;              // That it needs.
+    std::set<Address> slow_to_fail;
+    size_t copies = 0;  // That it needs.
     size_t in_flight = 0;
     bool counted = false;
     bool has_no_place = false;  // In its stripe.
@@ -137,6 +139,10 @@ class Placer {
     bool was_held_up = false;  // This process was, so the copy's times say nothing of its helper.
     bool is_hedged = false;    // It may still win, but is not counted on.
     bool excused = false;      // Once, for this process's own lateness.
+    Instant next_ping;
+    uint32_t quick_pings = 0;  // In a row, of other helpers, while it was held back.
+
+    [[nodiscard]] bool is_held_back_in_vain() const { return quick_pings >= 2; }
   };
   using Copies = std::map<uint64_t, Copy>;  // By the piece's number on the wire, so oldest first.
 
@@ -147,6 +153,7 @@ class Placer {
   [[nodiscard]] size_t copies_for(const Piece& piece) const;
   [[nodiscard]] bool keeps_apart(const Piece& piece) const;
   [[nodiscard]] std::optional<ViewEntry> choose(Job& job);
+  [[nodiscard]] Flight flight_for(const Job& job);
   void start_copy(Job& job);
   void send_parts();
   void end_copy(Copies::iterator copy, bool holds);
@@ -168,7 +175,9 @@ class Placer {
   void note_own_delay(Copy& copy);
   void note_speed(Copy& copy);
   [[nodiscard]] Duration late_after(const Copy& copy) const;
+  [[nodiscard]] bool meets_a_queue(const Copy& copy, Instant now) const;
   [[nodiscard]] bool is_late(const Copy& copy, Instant now) const;
+  void ping_another(uint64_t number, Copy& copy);
   void watch(uint64_t number, Copy& copy);
   void check(uint64_t number);
   void hedge(Copies::iterator found, Instant now);
@@ -179,6 +188,7 @@ class Placer {
   Peers& peers_;
   Routes& routes_;
   Hooks hooks_;
+  bool has_neighbours_;
   Window window_{kChunkBytes};
   std::map<uint64_t, Job> jobs_;  // Oldest first.
   Copies copies_;

@@ -124,6 +124,10 @@ void Placer::put_off(Copies::iterator copy, Duration busy_for, std::string reaso
   const Duration most = std::clamp((loop_.now() - job.piece.since) / kLateFactor, kRetryPause, kMostLate);
   const Instant free = loop_.now() + jittered(loop_, std::min(busy_for, most));
   routes_.note_busy(copy->second.to, free);
+  // A stripe may have no other domain left. So it must not wait for a disk that is late with others' pieces.
+  const Duration late = routes_.late_after(Routes::Wait::kBytes, copy->second.to, loop_.now());
+  if (job.piece.stripe && busy_for > std::max(late, kMostLate))
+    routes_.note_failed(copy->second.to, loop_.now());
   end_copy(copy, false);
   job.trouble = std::move(reason);
   job.refusals_end.push_back(free);
@@ -139,13 +143,15 @@ void Placer::give_up(Copies::iterator copy, const Error& why) {
   job.tried.insert(copy->second.to);
   std::string reason = blame(copy->second.to, why);
   const Duration took = copy->second.flight.age(loop_.now());
+  if (took > kLeastLate) job.slow_to_fail.insert(copy->second.to);
   end_copy(copy, false);
   note_failure(job, std::move(reason));
   // After a shrink most of an old view may be gone, so the pause grows only once it comes round to them
   // again.
   if (is_news) job.not_before = loop_.now() + kRetryPause;
-  // Helpers that are slow even to fail are overloaded, or the way to them is.
-  if (job.failures > routes_.failures() + 1) job.not_before += random_part(loop_, std::min(took, kMemory));
+  // Helpers that are slow even to fail are overloaded, or the way to them is, unless they may all be faulty.
+  const Duration most = job.slow_to_fail.size() > routes_.failures() ? kMemory : kLeastLate;
+  if (job.failures > routes_.failures() + 1) job.not_before += random_part(loop_, std::min(took, most));
 }
 
 void Placer::note_failure(Job& job, std::string reason) {

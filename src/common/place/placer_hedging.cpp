@@ -45,7 +45,13 @@ Duration Placer::late_after(const Copy& copy) const {
   return limit;
 }
 
+// Whose link it is on shows at the next helper. Few bytes have gone, so that is cheap to find out.
+bool Placer::meets_a_queue(const Copy& copy, Instant now) const {
+  return copy.flight.may_have_met_a_queue(now) && rpc_.is_stuck(copy.bulk, 2 * kQueueSlack);
+}
+
 bool Placer::is_late(const Copy& copy, Instant now) const {
+  if (meets_a_queue(copy, now) || copy.is_held_back_in_vain()) return true;
   const Duration limit = late_after(copy);
   const Duration usual = routes_.usual_time(copy.job.size, copy.to, now);
   const Duration usual_receipt = routes_.usual_wait(Routes::Wait::kReceipt, copy.to, now);
@@ -54,10 +60,30 @@ bool Placer::is_late(const Copy& copy, Instant now) const {
          copy.flight.lingers(limit, usual, usual_receipt, usual_long, now);
 }
 
+// Small parts are of no use if the queue is on its helper's link, and not on its own.
+void Placer::ping_another(uint64_t number, Copy& copy) {
+  const Instant now = loop_.now();
+  if (!copy.flight.is_held_back(now)) copy.quick_pings = 0;
+  if (!copy.flight.is_held_back(now) || now < copy.next_ping) return;
+  const Address other = routes_.for_call(copy.job.piece.run, 0, {copy.to}, now);
+  if (other.empty()) return;
+  copy.next_ping = Instant::max();
+  rpc_.call(peers_.link(other), Ping{}, {kMemory}, [this, number, now](const Result<NoReply>& answer) {
+    const auto found = copies_.find(number);
+    if (found == copies_.end()) return;
+    Copy& held = found->second;
+    const bool is_quick = answer && loop_.now() - now < rpc_.round_trip() + kQueueSlack / 2;
+    held.quick_pings = is_quick ? held.quick_pings + 1 : 0;
+    held.next_ping = now + kMostLate;
+    if (is_quick && held.flight.is_starting()) held.flight.end_start();
+  });
+}
+
 void Placer::watch(uint64_t number, Copy& copy) {
   // Others' receipts only put it off, and check() looks at them.
   copy.check_at =
       std::clamp(copy.flight.due(late_after(copy)), loop_.now() + kQueueSlack / 2, loop_.now() + kLeastLate);
+  if (copy.flight.is_starting()) copy.check_at = loop_.now() + kQueueSlack / 2;
   copy.timer = loop_.at(copy.check_at, [this, number] { check(number); });
 }
 
@@ -73,6 +99,7 @@ void Placer::check(uint64_t number) {
     end_copy(found, false);
     return pump();
   }
+  ping_another(number, copy);
   // A process that has itself been held up may not even have sent what it waits for.
   if (!is_late(copy, now) || (now - copy.check_at > kQueueSlack / 2 && !std::exchange(copy.excused, true)))
     return watch(number, copy);
@@ -85,8 +112,10 @@ void Placer::hedge(Copies::iterator found, Instant now) {
   Job& job = copy.job;
   if (!copy.flight.is_granted()) job.silent.push_back({copy.to, copy.domain});
   if (job.silent.size() > routes_.failures()) job.silent.erase(job.silent.begin());
-  if (rpc_.is_stuck(copy.control, kLeastLate) || rpc_.is_stuck(copy.bulk, kLeastLate))
+  if (rpc_.is_stuck(copy.control, kLeastLate) || rpc_.is_stuck(copy.bulk, kLeastLate) ||
+      meets_a_queue(copy, now))
     job.unreached.insert(copy.to);
+  if (copy.is_held_back_in_vain()) job.unreached.clear();
   // A machine that is switched off says nothing of how long others may take.
   if (rpc_.is_connecting(copy.control)) {
     if (hooks_.on_dark) hooks_.on_dark(copy.to);

@@ -44,6 +44,13 @@ struct GetView {
   MSGPACK_DEFINE()
 };
 
+// Shows a sender whether packets wait on its own link.
+struct Ping {
+  static constexpr uint16_t kType = 15;
+  using Reply = NoReply;
+  MSGPACK_DEFINE()
+};
+
 struct Opened {
   View view;  // Empty if the sender needs none.
   RunUid uid{};

@@ -64,6 +64,8 @@ FrontDesk::FrontDesk(Node& node, Opener& opener) : node_(node), opener_(opener) 
     node_.count("views_sent");
     caller.reply(view_for_senders(node_));
   });
+  node_.rpc.serve<Ping>(Access::kAnyKey,
+                        [](Ping /*request*/, const Caller& caller) { caller.reply(NoReply{}); });
   node_.rpc.serve<Open>(Access::kAnyKey, [this](Open request, const Caller& caller) {
     scope_.spawn(answer_open(std::move(request), caller));
   });

@@ -47,7 +47,7 @@ class Line {
   struct Private {
     Private(Loop& loop, Network& pool, Seeds seeds)
         : pipe(loop),
-          uplink(loop, pipe.far(), pool, std::move(seeds)),
+          uplink(loop, pipe.far(), pool, std::move(seeds), kLeastStripedBytes, true),
           rpc(loop, pipe.near()),
           link(rpc.open({})) {}
     Pipe pipe;

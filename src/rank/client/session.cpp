@@ -333,6 +333,8 @@ class Session::State {
       const EffortRef& effort = earlier.mapped();
       if (effort->digest() == block.digest && called < effort->rested + kStagedLasts) return effort;
       since = effort->since();
+      // Its values would change again, so it would only go to the back of the queue.
+      if (effort->digest() != block.digest) run.put_off.insert(block.key());
     }
     if (by_ticket_.size() >= prune_at_) {
       std::erase_if(by_ticket_, [](const auto& item) { return item.second.expired(); });

@@ -23,7 +23,8 @@ Uplink::Submitted::~Submitted() {
   uplink.waitlist_.remove(block);
 }
 
-Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t least_striped_bytes)
+Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t least_striped_bytes,
+               bool is_private)
     : loop_(loop),
       to_ranks_(loop, ranks),
       to_pool_(loop, pool),
@@ -34,7 +35,8 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
                .on_view = std::bind_front(&PoolCalls::heard_of_view, &calls_),
                .on_failure = std::bind_front(&PoolCalls::doubt_view, &calls_),
                .on_unknown_run = std::bind_front(&Uplink::reopen, this),
-               .on_dark = std::bind_front(&PoolCalls::note_dark, &calls_)}),
+               .on_dark = std::bind_front(&PoolCalls::note_dark, &calls_)},
+              is_private),
       waitlist_(loop, placer_, least_striped_bytes),
       prepares_(loop, calls_),
       commits_(loop, calls_),

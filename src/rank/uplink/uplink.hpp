@@ -18,7 +18,7 @@ class Uplink {
  public:
   // Ranks come in through `ranks`, and it reaches helpers through `pool`. Both are its own.
   Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds,
-         uint64_t least_striped_bytes = kLeastStripedBytes);
+         uint64_t least_striped_bytes = kLeastStripedBytes, bool is_private = false);
 
   [[nodiscard]] bool has_ranks() const { return !ranks_.empty(); }
 
