@@ -8,6 +8,8 @@
 
 **Test.** `AHolderThatCannotReachTheStoreHandsItsStripeOnAndDrains` in `tests/publish/repair_test.cpp`.
 
-**What is left.** If the second holder cannot reach the store either, the step waits until one of them can, or is drained.
+**If the second holder could not reach the store either,** the step still waited. Now a holder whose stripe has been broken for 5 s, and which cannot read the store, asks one helper after another whether it can,
+and gives the stripe to the first (`StoreSeeker`). Copying without asking would put it on every helper during an outage. It asks one every 2 s, or every 12 s if mounts hang.
+`AStripeGoesOnToAHelperThatReachesTheStore` and `AStripeThatNeedsTheStoreStaysOnTwoHelpers` show both sides.
 
 **Cost.** None without a fault.

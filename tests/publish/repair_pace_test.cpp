@@ -148,6 +148,7 @@ TEST(Repair, HelpersSayHowMuchIsExposedAndSinceWhenUntilItIsProtected) {
   for (Holder& holder : pool.holders) EXPECT_EQ(holder.depot.exposure().bytes, 0);
   const Instant lost = pool.holders[1].node.loop.now();
   {
+    const sim::Undo first = pool.holders[1].site.full_disk.impose();
     const sim::Undo second = pool.holders[2].site.full_disk.impose();
     const sim::Undo third = pool.holders[3].site.full_disk.impose();
     pool.destroy(0);

@@ -473,6 +473,61 @@ TEST(Repair, AStoreThatWorksGetsTheRecordOnceAndNoHelperKeepsIt) {
   EXPECT_EQ(pool.world.files.list(layout::step_folder(pool.step.run, 0)).value().size(), 2);
 }
 
+TEST(Repair, AStripeGoesOnToAHelperThatReachesTheStore) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    HolderPool pool("abcdef", seed);
+    pool.save_stripe({0, 1}, 2);
+    pool.flush(1);
+    pool.wait(1s);
+    for (const size_t number : {1, 2, 3, 4})
+      pool.outage.push_back(pool.holders[number].site.no_store.impose());
+    pool.destroy(0);
+    pool.wait(40s);
+    EXPECT_THAT(pool.unstored(), IsEmpty()) << seed;
+  }
+}
+
+TEST_P(Outage, AStripeThatNeedsTheStoreStaysOnTwoHelpers) {
+  HolderPool pool("abcdef");
+  pool.save_stripe({0, 1}, 2);
+  pool.flush(1);
+  pool.wait(1s);
+  begin(pool);
+  pool.destroy(0);
+  pool.wait(60s);
+  const auto has_it = [&](size_t number) { return pool.holders[number].depot.stripes().held_bytes() > 0; };
+  EXPECT_EQ(std::ranges::count_if(pool.running(), has_it), 2);
+}
+
+void stop_writing(HolderPool& pool, size_t number, bool hangs) {
+  pool.holders[number].disk.writes_hang = hangs;
+  pool.outage.push_back(pool.holders[number].site.full_disk.impose());
+}
+
+TEST_P(Outage, ParityOnADiskThatOnlyReadsIsRebuiltElsewhere) {
+  for (const bool hangs : {false, true}) {
+    HolderPool pool("abcde");
+    const Slot slot = pool.save_stripe({0, 1}, 2);
+    begin(pool);
+    stop_writing(pool, 2, hangs);
+    pool.destroy(0);
+    pool.wait(kWellWithinALease + (hangs ? kPartnerPatience : 0s));
+    EXPECT_GE(pool.domains_with(slot).size(), 2) << hangs;
+  }
+}
+
+TEST_P(Outage, AParityHolderWhoseDiskOnlyReadsDrains) {
+  for (const bool hangs : {false, true}) {
+    HolderPool pool("abcde");
+    pool.save_stripe({0, 1}, 2);
+    begin(pool);
+    stop_writing(pool, 2, hangs);
+    EXPECT_TRUE(pool.drain(2, 25s)) << hangs;
+    pool.destroy(0);
+    EXPECT_THAT(pool.lost(), IsEmpty());
+  }
+}
+
 TEST(Repair, AHolderThatCannotReachTheStoreHandsItsStripeOnAndDrains) {
   HolderPool pool("abcde");
   pool.save_stripe({0, 1}, 2);

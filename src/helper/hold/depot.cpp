@@ -32,6 +32,7 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
       spares_(node, holdings_, stripes_, presence_, watchlist_, watch_, disk_watch_) {
   stripes_.on_change = [this] {
     parity_watch_.start();
+    store_seeker_.start();
     rebuilder_.wake();
   };
   stripes_.on_doubt = [this] { repair_.wake(); };

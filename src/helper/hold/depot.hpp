@@ -7,6 +7,7 @@
 #include "helper/hold/repair.hpp"
 #include "helper/hold/scrubber.hpp"
 #include "helper/hold/spares.hpp"
+#include "helper/hold/store_seeker.hpp"
 #include "helper/hold/unreadable_records.hpp"
 #include "helper/node/disk_watch.hpp"
 
@@ -106,6 +107,7 @@ class Depot {
   TakeOver take_over_;
   Repair repair_;
   Rebuilder rebuilder_;
+  StoreSeeker store_seeker_{node_, stripes_, presence_};
   Spares spares_;
   Scope scope_;
 };

@@ -92,6 +92,14 @@ struct ReleaseSpares {
   MSGPACK_DEFINE(to, step, records)
 };
 
+// It is refused unless the helper can read the step's folder in the store.
+struct CanYouRead {
+  static constexpr uint16_t kType = 60;
+  using Reply = NoReply;
+  StepName step;
+  MSGPACK_DEFINE(step)
+};
+
 // The payload is an encoded stripe. The answer comes once it is synced.
 struct TakeStripe {
   static constexpr uint16_t kType = 50;

@@ -149,9 +149,12 @@ Cover RepairPlanner::cover_of(const Held& held) {
 }
 
 Cover RepairPlanner::cover_of(const HeldStripe& stripe) {
-  if (!stripe.entry || !stripe.stuck_since) return {};
-  if (node_.draining()) return {Cover::Lack::kCopy};
-  return stripe.is_broken() ? cover_by(stripe.partners, node_, presence_) : Cover();
+  // If it is at its own limit, so are the others, and they need their room for records.
+  const bool is_full = node_.draining() ? holdings_.disk_full() : holdings_.only_disk_is_short();
+  if (!stripe.entry || (!stripe.stuck_since && !stripe.finds_no_room && !is_full)) return {};
+  if (node_.draining() && (stripe.stuck_since || !unprotected_members(stripe, node_).empty()))
+    return {Cover::Lack::kCopy};
+  return stripe.lacks_a_record() ? cover_by(stripe.partners, node_, presence_) : Cover();
 }
 
 bool RepairPlanner::has_helpers_besides(const Holders& partners) const {

@@ -56,7 +56,7 @@ class RepairPlanner {
   RepairPlan plan(std::span<const StepName> steps, bool passes_all_on);
   // By copies of the record. It lacks nothing while it has a parity for each failure instead.
   [[nodiscard]] Cover cover_of(const Held& held);
-  // By the stripe's own copies, which it needs only once it is stuck.
+  // By the stripe's own copies, which it needs only if it is stuck, or another helper must rebuild it.
   [[nodiscard]] Cover cover_of(const HeldStripe& stripe);
   // For one more copy, or for all of a drainer's.
   [[nodiscard]] bool has_helpers_besides(const Holders& partners) const;

@@ -53,6 +53,16 @@ Task<bool> StripeCopier::copy(StripeRef held, Cover cover) {
   co_return true;
 }
 
+Task<bool> StripeCopier::copy_to(StripeRef held, Identity helper) {
+  const Result<Stripe> stripe = co_await stripes_.load(held);
+  if (!stripe) co_return false;
+  Holders partners = held->partners;
+  partners.push_back(node_.self.incarnation);
+  const bool is_taken = co_await give(helper, std::move(partners), encode_stripe(*stripe));
+  if (is_taken) add_partners(held->partners, {helper.incarnation});
+  co_return is_taken;
+}
+
 Task<bool> StripeCopier::give(Identity helper, Holders partners, Buffers bytes) {
   const LinkId link = node_.peers.link(helper.address, Traffic::kRebuild);
   const TakeStripe request{helper.incarnation, std::move(partners)};

@@ -15,6 +15,7 @@ class StripeCopier {
 
   // True once one more has synced it, or for a drainer enough.
   Task<bool> copy(StripeRef held, Cover cover);
+  Task<bool> copy_to(StripeRef held, Identity helper);
 
  private:
   [[nodiscard]] std::optional<Identity> choose(const std::vector<Identity>& holders, bool may_share_domain);

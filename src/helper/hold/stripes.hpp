@@ -42,11 +42,12 @@ struct HeldStripe {
   uint32_t row = 0;
   Holders fellows;  // That have its other parities. A restart forgets them, and the parities then meet in the
                     // store.
-  bool is_outdated = false;   // The pool has been set to bear more failures than it has parities.
-  bool owes_tidying = false;  // As Held::owes_tidying.
-  bool is_unsound = false;    // Its entry failed its last check.
-  Holders partners;           // Other helpers that have synced it.
-  Attempts rebuilding;        // These two are repair's.
+  bool is_outdated = false;    // The pool has been set to bear more failures than it has parities.
+  bool owes_tidying = false;   // As Held::owes_tidying.
+  bool is_unsound = false;     // Its entry failed its last check.
+  bool finds_no_room = false;  // For its records on this disk, which is full, fails or hangs.
+  Holders partners;            // Other helpers that have synced it.
+  Attempts rebuilding;         // These two are repair's.
   Attempts copying;
   Attempts storing;
   Instant exposed_since = Instant::max();
@@ -55,9 +56,8 @@ struct HeldStripe {
   size_t failures_with_store = 0;
 
   // Nothing protects its other records while one that is missing cannot be rebuilt.
-  [[nodiscard]] bool is_broken() const {
-    return stuck_since && std::ranges::any_of(members, &Member::is_missing);
-  }
+  [[nodiscard]] bool is_broken() const { return stuck_since && lacks_a_record(); }
+  [[nodiscard]] bool lacks_a_record() const { return std::ranges::any_of(members, &Member::is_missing); }
   [[nodiscard]] bool protects_nothing() const { return is_unsound || is_broken(); }
 };
 using StripeRef = std::shared_ptr<HeldStripe>;

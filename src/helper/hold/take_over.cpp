@@ -71,19 +71,38 @@ Task<Result<TakeOver::Outcome>> TakeOver::take(std::vector<StripeRef> stripes, C
   if (!may_overfill) trim_to(holdings_.disk_room(), obtained);
   if (obtained.empty()) co_return outcome;
   Result<Loaded> kept = co_await keep(stripes.front()->step, std::move(obtained));
+  for (const StripeRef& stripe : stripes) stripe->finds_no_room = !kept;
   if (!kept) co_return fail(kept.error());
   outcome.kept = std::move(*kept);
   co_return outcome;
 }
 
+// A write that hangs is not awaited, nor followed by others. Its records are still adopted if it ends.
 Task<Result<Loaded>> TakeOver::keep(StepName step, std::vector<Obtained> obtained) {
+  const Error hangs{Code::kUnavailable, "its disk does not take the rebuilt records"};
+  if (hung_writes_ > 0) co_return fail(hangs);
   std::vector<Record> records;
   records.reserve(obtained.size());
   for (const Obtained& one : obtained) records.push_back(one.record);
   const Inbox<Result<>> synced(node_.loop);
-  holdings_.add(std::move(records), synced.sink());
+  const std::vector<HeldRef> added = holdings_.add(std::move(records), synced.sink());
+  const std::optional<Result<>> outcome = co_await synced.within(kPartnerPatience);
+  if (outcome) co_return outcome->map([&] { return adopt_synced(step, std::move(obtained)); });
+  scope_.spawn(adopt_late(step, std::move(obtained), synced));
+  for (const HeldRef& held : added) {
+    if (node_.draining() && !held->entry) holdings_.drop(held);
+  }
+  co_return fail(hangs);
+}
+
+Task<> TakeOver::adopt_late(StepName step, std::vector<Obtained> obtained, Inbox<Result<>> synced) {
+  ++hung_writes_;
   const Result<> outcome = co_await synced;
-  if (!outcome) co_return fail(outcome.error());
+  --hung_writes_;
+  if (outcome) adopt_synced(step, std::move(obtained));
+}
+
+Loaded TakeOver::adopt_synced(const StepName& step, std::vector<Obtained> obtained) {
   Loaded kept;
   for (Obtained& one : obtained) {
     const HeldRef held = holdings_.find(step, version_of(one.record.header));
@@ -93,7 +112,7 @@ Task<Result<Loaded>> TakeOver::keep(StepName step, std::vector<Obtained> obtaine
     kept.records.push_back(std::move(one.record));
   }
   adopt(step, kept.held);
-  co_return kept;
+  return kept;
 }
 
 // Records that are synced here no longer need their stripe.

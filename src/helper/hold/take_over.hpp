@@ -30,12 +30,16 @@ class TakeOver {
 
  private:
   Task<Result<Loaded>> keep(StepName step, std::vector<Obtained> obtained);
+  Task<> adopt_late(StepName step, std::vector<Obtained> obtained, Inbox<Result<>> synced);
+  Loaded adopt_synced(const StepName& step, std::vector<Obtained> obtained);
   void adopt(const StepName& step, std::span<const HeldRef> records);
 
   Node& node_;
   Holdings& holdings_;
   Stripes& stripes_;
   Watchlist& watchlist_;
+  int hung_writes_ = 0;
+  Scope scope_;
 };
 
 }  // namespace tp

@@ -71,6 +71,7 @@ void FakeJournal::append_all(std::vector<Buffers> entries, std::function<void(Re
     disk_.entries_[ids.emplace_back(++disk_.last_id_)] = {bytes, label};
     disk_.written_.emplace(label, ids.back());
   }
+  if (disk_.writes_hang) return;
   enqueue([this, ids, done = std::move(done)] {
     const Site& site = process_.site;
     if (site.full_disk || (site.failing_disk && random_.chance(0.5)))

@@ -50,6 +50,7 @@ class Disk {
   void erase() { entries_.clear(); }
 
   double bytes_per_second = 0;   // That it writes. 0: no limit.
+  bool writes_hang = false;      // For good, while it still reads.
   bool tells_footprint = false;  // Which takes long with many entries.
 
  private:
