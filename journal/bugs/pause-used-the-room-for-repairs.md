@@ -17,6 +17,8 @@ Whoever drops one tells its partners, which repair again if they then lack a cop
 | The helper that returns drops its own copies | Frees 1 byte where the repair of a stripe took 2.6, and on the wrong helper, since only a parity's holder can rebuild |
 | Drop the new copies | Chosen. It restores the state for which the reserve was worked out |
 
+At first only a helper that was itself full undid its repairs. One that was a record short of that left its spares on the others, so now half full is enough.
+
 **Tests.** `FullStaging.PausesLeaveTheRoomToRepairALoss` loses blocks without the fix. `ShortOfRoom` has the cases in which a copy must stay.
 
 **Cost.** A helper that keeps pausing has its records copied each time, while room is short. The room is back about 4 s after the pause.

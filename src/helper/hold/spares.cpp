@@ -33,7 +33,9 @@ void Spares::start() {
 Task<> Spares::run() {
   while (!watchlist_.steps().empty()) {
     co_await sleep(node_.loop, kSurveyInterval);
-    if (!holdings_.crowded()) continue;
+    // Those that took the copies are fuller than this helper.
+    const auto [space, room] = holdings_.room_for_new();
+    if (!holdings_.crowded() && room > space / 2) continue;
     const std::set<StepName>& listed = watchlist_.steps();
     const std::vector steps(listed.begin(), listed.end());
     const auto one = [&](size_t index) { return see_to(steps[index]); };
