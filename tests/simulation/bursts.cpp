@@ -105,27 +105,36 @@ Task<> play_wide(Scene& scene, bool private_and_narrow) {
   scene.scheduler.stop();
 }
 
-Task<> play_jam(Scene& scene) {
+Task<> play_jam(Scene& scene, bool is_dense) {
   constexpr Duration kOnTheWire = 16s;
   constexpr Duration kBurstAt = 1s;
+  const uint64_t most_doubts = is_dense ? 48 : 12;
   seat_a_job(scene);
   scene.seating.sharing = 0;
   for (int i = 0; i < 100; ++i) scene.cluster.add();
   co_await sleep(scene.loop, 2s);
   std::vector<RankPlan> ranks = plan_one_machine(scene.history);
+  if (is_dense) {
+    ranks = plan_load(scene.history, {{"dense", "0"}, 1066, 48, 1});  // As many bytes, with both copies.
+    for (RankPlan& rank : ranks) rank = {{"dense", "0"}, Encode::kRank, false, rank.threads};
+  }
   for (RankPlan& rank : ranks) rank.threads.front().front().due = kBurstAt;
   std::vector<Duration> times;
   for (Duration due = kBurstAt - 100ms; due < kBurstAt + 3s; due += 200ms) times.push_back(due);
   append(ranks, plan_steps(scene.history, {"early", "0"}, 32, 32, times));
   scene.seating.ranks_on_a_machine = ranks.size();
   scene.add_machine().site.link_bytes_per_second = kOneMachineBytes / to_seconds(kOnTheWire);
-  scene.answers.most_stall = kOnTheWire * 3 / 2 + 3s;
+  scene.answers.most_stall = (is_dense ? 2 * kOnTheWire : kOnTheWire * 3 / 2) + 3s;
+  scene.answers.allows_doubt = true;  // Until the end, so that the other checks are made.
   scene.add_ranks(std::move(ranks));
   co_await sleep(scene.loop, kBurstAt + 1s);
   for (Host& host : scene.cluster.hosts | std::views::drop(8)) scene.cluster.drain(host);
   Ending ending(scene);
   co_await ending.every_send_ends(60s);
   co_await ending.drains_finish();
+  const uint64_t doubts = scene.scheduler.counters["answer_in_doubt"];
+  scene.scheduler.require(doubts <= most_doubts, "doubts_stay_few", "{} sends ended in doubt", doubts);
+  scene.scheduler.require(doubts == 0, "one_fault_leaves_no_doubt", "{} sends ended in doubt", doubts);
   scene.scheduler.stop();
 }
 

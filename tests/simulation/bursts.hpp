@@ -13,7 +13,7 @@ Task<> play_burst(Scene& scene);
 Task<> play_wide(Scene& scene, bool private_and_narrow);
 // Those private uplinks all begin at one instant, while other ranks of their machine commit and most of the
 // pool drains.
-Task<> play_jam(Scene& scene);
+Task<> play_jam(Scene& scene, bool is_dense);
 
 // These are played twice, and only what the fault adds counts as stall. Without the fault, the pool never has
 // the faulty helper. The workload is the same.

@@ -54,6 +54,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kWide, "--wide", "320 ranks behind one narrow link, and a pool of 100 to 200"},
     {Plot::kWidePrivate, "--wide-private", "The same with private uplinks"},
     {Plot::kJam, "--jam", "Those all begin at once, while other ranks of their machine commit"},
+    {Plot::kDenseJam, "--dense-jam", "The same bytes from 1,066 ranks, which send both copies"},
     {Plot::kSlowDomain, "--slow-domain", "Two failure domains, one of which has slower disks"},
     {Plot::kDuels, "--duels", "Rival votes and successors, while the ledger's messages are lost"},
     {Plot::kForgotten, "--forgotten", "The operator forgets two or all three members of a ledger"},

@@ -197,7 +197,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kMoved) return play_moved(scene);
   if (const ComparedPlot compared = compared_plot(plot)) return compared(scene, true);
   if (plot == Plot::kWide || plot == Plot::kWidePrivate) return play_wide(scene, plot == Plot::kWidePrivate);
-  if (plot == Plot::kJam) return play_jam(scene);
+  if (plot == Plot::kJam || plot == Plot::kDenseJam) return play_jam(scene, plot == Plot::kDenseJam);
   if (plot == Plot::kSlowDomain) return play_slow_domain(scene);
   if (plot == Plot::kNoQuorum) return play_no_quorum(scene);
   if (plot == Plot::kForgotten) return play_forgotten(scene);

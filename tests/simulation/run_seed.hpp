@@ -36,6 +36,7 @@ enum class Plot : uint8_t {
   kWide,
   kWidePrivate,
   kJam,
+  kDenseJam,
   kSlowDomain,
   kNoQuorum,
   kForgotten,
