@@ -19,3 +19,18 @@ whose timers wait for the work of all of them. That is the likely cause, but it 
 ## Waking an idle run without etcd took 3.9 s
 
 Not reproduced. Six idle runs on eight helpers were each opened and sent a block, with etcd killed or stopped for up to 150 s. That took at most 0.06 s, or 0.4 s once the runs had left `status`, and 0.9 s with a helper paused as well.
+
+## A large shrink with two failures stalled for 2.1 s
+
+`tools/swings.py --failures 2 --sizes 12 96 12 --simulations 5 --period 6` also has the shrink as its worst step: 1.77 s, against 0.7 to 1.4 s when steady. Stale views were suspected, but with `--view-delay 0` it took 1.79 s.
+Here the drains share the cores of the helpers that stay, so this does not explain the run on many machines.
+
+## Faults that were seen once
+
+One run each of these passed, so nothing was reproduced:
+
+| Seen | Tried |
+|---|---|
+| Two IN_DOUBT, and two blocks at 2.3 s, with `--failures 2` | Seed 5 of `test_soak` with two failures, and the two swings above, which had no doubt |
+| Two steps were late after the whole pool was killed; slow publishing after a restart | `test_the_whole_pool_is_killed_and_resumed` |
+| A block waited 2.8 s as eight helpers drained | The swings above, whose slowest block took 1.8 s while 84 drained. They heal no cut |

@@ -18,7 +18,10 @@ We logged each commit. The median slow one took 0.5 s to be read, 0.7 s for its 
 | Before | 3,889, 2,078, 5,680 | 21, 16, 22 |
 | Only the first | 204 | 10 |
 | Only the second | 2 | 21 |
-| All three | 0, 37, 38, 0 | 4, 29, 31, 14 |
+| All three | 0, 37, 38, 0, 10 | 4, 29, 31, 14, 15 |
+
+**Left.** Late copies are still called back and offered to other helpers, which is most of the BUSY answers in the slow runs. With 64 helpers on that core the load did not end in 80 s: thousands of sends were in doubt,
+and descriptors ran out. So [a starved pool](starved-pool-collapses.md) still collapses.
 
 **Cost.** One helper prepares at most four batches of a run in each round trip to the members.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The generator, and not the pool. Thousands of its ranks share a thread, and each hung up as soon as its last block was saved. That, and the end of their uplinks, took the CPU of the ranks that had yet to send.
 
-**Fix.** A rank hangs up once no other of its process is sending.
+**Fix.** A rank hangs up once no other of its process is sending. That command then gave 1.7 s against 1.3 s, in one run. The full size was not run again.
 
 **Test.** `tools/swings.py` itself fails for such a step. CI has no test, since it shows only as time.
