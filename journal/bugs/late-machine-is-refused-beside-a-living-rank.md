@@ -6,9 +6,9 @@
 
 **Cause.** `RunFinder::show_life` belongs to the connection, and ends with it.
 
-**Fix.** A connection that was showing life leaves that to a *vigil*: a thread with a private connection, which ends 10 minutes after the launch began, or as the process exits. It still shows life only while the launcher's process runs.
-The pool could not take a seat that is still held for life, since a killed rank's looks the same.
+**A fix was undone.** A closing connection left a thread with a connection of its own, which showed life for the launch's first 10 minutes. The late machine then joined.
+But a tester's rank was aborted when it closed its descriptors after `close`, and a finished simulation's folder came back after it was moved away. Both are worse than the refusal.
 
-**Cost.** Only on the first machine of a launch that may look like another: a rank that lives on for a second after `close` has a few threads and sockets until then.
+The pool cannot take a seat that is still held for life, since a killed rank's looks the same. A separate process that shows life has not been tried.
 
-**Test.** `test_a_late_mpich_machine_joins_a_living_rank_that_has_closed_its_connection`.
+`test_a_late_mpich_machine_joins_a_living_rank_that_has_closed_its_connection` is expected to fail.

@@ -71,6 +71,16 @@ def test_a_plain_launch_fails_for_a_block_that_is_never_sent(shared_pool, name):
     expect(120 in statuses, "every rank passed")
 
 
+@open_bug("a launch shows life only while a rank is connected")
+def test_a_late_mpich_machine_joins_a_living_rank_that_has_closed_its_connection(shared_pool):
+    first = "start(2); put([0]); pool.close(); time.sleep(2); pause(); os._exit(0)"
+    quiet = "os.dup2(os.open(os.devnull, os.O_WRONLY), 2); "
+    with slow_rank(shared_pool, "late", quiet + first, **under_mpich(0, 2)):
+        late = run(shared_pool, "late", "start(2, open_timeout=10); put([0], 1)", **under_mpich(1, 2))
+    expect("earlier launch" not in late.stderr, late.stderr)
+    assert late.returncode == 0, late.stderr
+
+
 def expect_published_or_failed(done, pool, name):
     assert done.stdout == "leaving\n", done.stderr
     expect(done.returncode != 0 or tidepool.results(pool.store)[name].steps(), "the step is lost in silence")

@@ -355,13 +355,6 @@ def test_a_machine_joins_a_launch_whose_other_ranks_have_gone_since_it_started(s
     assert published(shared_pool, "gone", 0)
 
 
-def test_a_late_mpich_machine_joins_a_living_rank_that_has_closed_its_connection(shared_pool):
-    first = "start(2); put([0]); pool.close(); time.sleep(2); pause()"
-    with slow_rank(shared_pool, "between", first, **under_mpich(0, 2)):
-        assert_quiet(run(shared_pool, "between", "start(2); put([0], 1)", **under_mpich(1, 2)))
-    assert published(shared_pool, "between", 0)
-
-
 def test_programs_in_one_batch_job_have_runs_of_their_own(shared_pool):
     def run_of(**variables):
         return run(shared_pool, "batch", "start(); print(sim.run)", **variables).stdout.strip()

@@ -65,10 +65,6 @@ void Connection::find_run(Declaration declaration, Starter starter, Duration tim
       std::move(done));
 }
 
-void Connection::show_life(const BegunLaunch& launch) {
-  loop_->post([this, launch] { finder_->show_life(launch); });
-}
-
 void Connection::note_place(Session::RunHandle run, uint32_t seat, const SeatPlace& place) {
   loop_->post([=, this] { session_->note_place(run, seat, place); });
 }
@@ -108,7 +104,6 @@ void Connection::serve() {
     why.message = fmt::format("the connection failed: {}", error.what());
   }
   // These go first: a caller that has its answer may free the values that they were reading.
-  begun_launches_ = finder_->take_begun();
   finder_.reset();
   session_.reset();
   links_.reset();

@@ -36,7 +36,6 @@ class Connection {
   template <class Request>
   void ask(Declaration run, Request request, Duration timeout, Done<typename Request::Reply> done);
   void find_run(Declaration declaration, Starter starter, Duration timeout, Done<std::string> done);
-  void show_life(const BegunLaunch& launch);
   void note_place(Session::RunHandle run, uint32_t seat, const SeatPlace& place);
 
   // True if ranks here take turns at compressing, which only send() waits for.
@@ -44,8 +43,6 @@ class Connection {
 
   // Hangs up, ends the calls in progress with kClosed, and waits for the thread. Not for use in a callback.
   void stop();
-  // Once it has stopped: those for which it showed life.
-  [[nodiscard]] const std::vector<BegunLaunch>& begun_launches() const { return begun_launches_; }
 
  private:
   template <class T>
@@ -58,7 +55,6 @@ class Connection {
   std::optional<RankLinks> links_;
   std::unique_ptr<Session> session_;
   std::optional<RunFinder> finder_{std::in_place, *loop_, *session_};
-  std::vector<BegunLaunch> begun_launches_;
 
   std::mutex mutex_;
   uint64_t calls_made_ = 0;

@@ -19,7 +19,7 @@ namespace tp {
 namespace {
 
 std::vector<std::filesystem::path> threads_of_library() {
-  constexpr std::array kNames{"tidepool-net", "tidepool-put", "tidepool-exit", "tidepool-vigil",
+  constexpr std::array kNames{"tidepool-net", "tidepool-put", "tidepool-exit",
                               "tp-control",   "tp-bulk",      "tp-lookup"};
   std::vector<std::filesystem::path> found;
   std::error_code error;

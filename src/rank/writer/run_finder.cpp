@@ -42,7 +42,7 @@ Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration time
   while (loop_.now() < deadline) {
     Result<FoundRun> answer = co_await ask(declaration, starter, std::min(kFindTime, deadline - loop_.now()));
     if (!answer && answer.error().permanent()) co_return done(fail(answer.error()));
-    if (answer && answer->is_first && starter.branch) show_life({declaration, starter});
+    if (answer && answer->is_first) scope_.spawn(show_life(declaration, starter));
     if (answer && starter.is_named) co_return done(declaration.id.run);
     if (answer && answer->run && starter.may_be_a_part && *answer->run != declaration.id.run) {
       co_return done(fail(Code::kInvalid,
@@ -68,14 +68,8 @@ Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration time
            declaration.id.name, kRemedy));
 }
 
-void RunFinder::show_life(const BegunLaunch& launch) {
-  const auto is_same = [&](const BegunLaunch& other) { return other.wish.id == launch.wish.id; };
-  if (std::ranges::any_of(begun_, is_same)) return;
-  begun_.push_back(launch);
-  scope_.spawn(keep_showing_life(launch.wish, launch.starter));
-}
-
-Task<> RunFinder::keep_showing_life(Declaration declaration, Starter starter) {
+// For the machines that start late.
+Task<> RunFinder::show_life(Declaration declaration, Starter starter) {
   const Instant began = loop_.now();
   while (starter.branch && loop_.now() - starter.branch->began < kLaunchSpread) {
     co_await sleep(loop_, pause_at(loop_.now() - began));

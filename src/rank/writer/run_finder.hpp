@@ -9,12 +9,6 @@
 
 namespace tp {
 
-// A launch that this machine has begun in the pool, and whose other machines may yet ask for its run.
-struct BegunLaunch {
-  Declaration wish;
-  Starter starter;
-};
-
 class RunFinder {
  public:
   RunFinder(Loop& loop, Session& session) : loop_(loop), session_(session) {}
@@ -22,20 +16,16 @@ class RunFinder {
   // The declaration has the name that is wished for as its run.
   void find(Declaration declaration, Starter starter, Duration timeout,
             std::function<void(Result<std::string>)> done);
-  // For the machines that start late. find() does this if the launch is new.
-  void show_life(const BegunLaunch& launch);
-  std::vector<BegunLaunch> take_begun() { return std::move(begun_); }
 
  private:
   Task<> pursue(Declaration declaration, Starter starter, Duration timeout,
                 std::function<void(Result<std::string>)> done);
-  Task<> keep_showing_life(Declaration declaration, Starter starter);
+  Task<> show_life(Declaration declaration, Starter starter);
   Task<Result<FoundRun>> ask(const Declaration& declaration, const Starter& starter, Duration timeout,
                              bool only_shows_life = false);
 
   Loop& loop_;
   Session& session_;
-  std::vector<BegunLaunch> begun_;
   Scope scope_;
 };
 

@@ -3,7 +3,6 @@
 
 #include "rank/writer/notice.hpp"
 #include "rank/writer/thread.hpp"
-#include "rank/writer/vigil.hpp"
 #include "rank/writer/waiting.hpp"
 
 namespace tp {
@@ -195,7 +194,6 @@ void Writer::stop() {
     work_.notify_all();
     background_.join();
     connection_.stop();
-    for (const BegunLaunch& launch : connection_.begun_launches()) keep_vigil(launch, path_, pool_file_);
     slabs_.clear();
   });
 }
