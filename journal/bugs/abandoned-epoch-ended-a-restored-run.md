@@ -19,4 +19,4 @@ If etcd is restored from the abandoned attempt while the run is idle, a link wit
 
 **Tests.** `tests/cli/test_restored_runs.py`, `test_a_helper_that_knows_an_abandoned_attempt_leaves_a_restored_run_alone` and `Chain.AnOpeningOfThisReleaseHasNoEpochWithoutItsId`.
 
-**Cost.** Up to six reads every 2 s for each abandoned copy, until its helper drains. A member that has missed both a parking and the next opening keeps its copy, and so cannot drain, while the store is down.
+**Cost.** Up to six reads every 2 s for each abandoned copy, until its helper drains. A member that has missed both a parking and the next opening could at first not drain while the store was down, as a tester of the fix found. Its fellows now tell it the parking too: `test_a_member_that_missed_a_parking_and_an_opening_drains_while_the_store_is_down`.

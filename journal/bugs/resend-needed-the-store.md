@@ -16,4 +16,4 @@
 
 Each retry used to read the manifest again, and so was never answered while the store stayed slow. The helper that reads it now gives the digests to the members. The test is `test_its_retry_is_answered_although_the_store_stays_slow`.
 
-**The memory outlasted a restore,** as reading the code showed. A resend to a run that was restored in place was compared with the abandoned attempt's block. A run's digests now go when it leaves the pool. The test is `test_a_resend_is_not_compared_with_the_abandoned_attempts_block`.
+**The memory outlasted a restore,** as reading the code showed. A resend to a run that was restored in place was compared with the abandoned attempt's block. A run's digests now go when it leaves the pool, and, since a tester of the fix had a member sleep through that, when a helper gets a ledger of another opening. The test is `test_a_resend_is_not_compared_with_the_abandoned_attempts_block`.

@@ -10,4 +10,6 @@ Records were passed over likewise, and a drain then ended with status 0, which l
 
 **Tests.** `test_a_ledger_waits_for_votes_that_could_not_be_read` and `test_a_folder_with_records_that_could_not_be_read_is_not_given_up` in `tests/faults/test_ailing_members.py`.
 
-**Cost.** Such helpers must be restarted, since a journal is read only at its start.
+**That left the run waiting** after the disks had recovered, as a tester of the fix found. A journal is taken in only at a start, so a helper now tries the pages again, and restarts itself once all can be read.
+
+**Cost.** A page that stays unreadable fails every drain of its helper, even if it held only stored records, since nothing shows what it held. The operator must [give it up](../../docs/troubleshooting.md#a-lost-helper).

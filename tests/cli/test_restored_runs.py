@@ -152,18 +152,62 @@ def test_a_run_that_is_restored_as_it_was_while_open_gets_no_later_link(cluster)
     assert not {2, 3} & {int(link.name) for link in cluster.store.glob("jet/r/epochs/0*")}
 
 
+def save_other_values(run, step):
+    for block in range(BLOCKS):
+        run.put(step, "rho", block, (block * EDGE, 0, 0), field_at(9)[:EDGE])
+    run.flush(timeout=60)
+
+
+def await_published(cluster, steps):
+    wait_until(lambda: any(run.get("published") == steps for run in cluster.status()["simulations"]))
+
+
 def test_a_resend_is_not_compared_with_the_abandoned_attempts_block(cluster):
     run_job(cluster, 0)
     back_up(cluster)
     with job(cluster) as run:
-        for block in range(BLOCKS):
-            run.put(1, "rho", block, (block * EDGE, 0, 0), field_at(9)[:EDGE])
-        run.flush(timeout=60)
+        save_other_values(run, 1)
     let_leave(cluster)
     restore(cluster)
     with job(cluster) as run:
         save(run, 1)
-        wait_until(lambda: cluster.status()["simulations"][0].get("published") == 2)
+        await_published(cluster, 2)
         with job(cluster) as again:
             save(again, 1)
     assert_published(cluster.store, [0, 1])
+
+
+def test_nor_by_a_member_that_slept_through_the_restore(cluster):
+    cluster.drain("n1")
+    run_job(cluster, 0)
+    back_up(cluster)
+    with job(cluster) as run:
+        save_other_values(run, 1)
+        await_published(cluster, 2)
+        cluster.signal(signal.SIGSTOP, "s3")
+    let_leave(cluster)
+    restore(cluster)
+    with job(cluster) as run:
+        save(run, 1)
+        await_published(cluster, 2)
+        cluster.signal(signal.SIGCONT, "s3")
+        wait_until(lambda: "s3" in cluster.ledger("jet"))
+        for name in "s1", "s2":  # They forget the step.
+            crash(cluster, name)
+            cluster.start(name)
+        with job(cluster) as again:
+            save(again, 1)
+
+
+def test_a_member_that_missed_a_parking_and_an_opening_drains_while_the_store_is_down(cluster):
+    run_job(cluster, 0)
+    with job(cluster) as run:
+        save(run, 1, [0])
+        member = cluster.ledger("jet")[0]
+        crash(cluster, member)
+    let_leave(cluster)
+    with job(cluster) as run:
+        save(run, 1)
+        cluster.store.rename(cluster.dir / "away")
+        cluster.start(member)
+        cluster.drain(member)

@@ -48,6 +48,8 @@ class Journal {
   [[nodiscard]] virtual uint64_t room_on_disk() { return kEndlessRoom; }
   // True if the disk failed to read some of it at the start, so that recovered() may lack entries.
   [[nodiscard]] virtual bool has_unread_parts() const { return false; }
+  // Tries those parts again, for the next start. True if all can be read. Blocks; any thread may call it.
+  [[nodiscard]] virtual bool could_read_all() const { return true; }
   // True while it uses the room that was kept for a start on a full disk, and can keep no more.
   [[nodiscard]] virtual bool is_on_reserve() const { return false; }
   [[nodiscard]] bool is_short_of_space() { return room_on_disk() == 0; }

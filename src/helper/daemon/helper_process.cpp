@@ -120,6 +120,19 @@ Task<> stand_aside_without_store(EventLoop& loop, Helper& helper, const bool& le
       [&] { leaving || helper.refusal() ? loop.stop() : restart_process("drained for want of the store"); });
 }
 
+// Only a start takes in a journal's entries.
+Task<> restart_once_readable(const HelperEnv& env, const Journal& journal) {
+  if (!journal.has_unread_parts()) co_return;
+  for (Duration pause = 1s;; pause = std::min<Duration>(2 * pause, 60s)) {
+    co_await sleep(env.loop, pause);
+    const Inbox<bool> trial(env.loop);
+    offload(
+        env.workers, Lane::kControl, [&journal] { return journal.could_read_all(); }, trial);
+    const bool is_readable = co_await trial;
+    if (is_readable) restart_process("its disk reads again");
+  }
+}
+
 // Only work that must come to an end counts.
 Task<> show_headway(const HelperEnv& env, const Helper& helper, std::string dir) {
   for (uint64_t shown = 0;;) {
@@ -160,6 +173,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   scope.spawn(stand_aside_without_store(loop, helper, leaving));
   scope.spawn(announce_when_serving(loop, helper, config, leaving));
   scope.spawn(stop_when_refused(loop, helper));
+  for (const Journal* journal : {&env.records, &env.votes}) scope.spawn(restart_once_readable(env, *journal));
   loop.run();
   if (const std::optional<Error> refusal = helper.refusal()) return fail(*refusal);
   // Nothing here is needed any more, so a thread that hangs on the disk or in the store is not waited for.

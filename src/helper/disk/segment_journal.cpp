@@ -83,6 +83,12 @@ class SegmentJournal final : public Journal {
   [[nodiscard]] uint64_t footprint() const override { return catalog_.footprint() + waiting_bytes_; }
   [[nodiscard]] uint64_t room_on_disk() override;
   [[nodiscard]] bool has_unread_parts() const override { return !unreadable_.empty(); }
+  [[nodiscard]] bool could_read_all() const override {
+    return std::ranges::all_of(unreadable_, [this](Salt segment) {
+      const Result<SegmentFolder::Recovered> found = folder_.recover(segment);
+      return found && found->unreadable_pages == 0;
+    });
+  }
   [[nodiscard]] bool is_on_reserve() const override { return is_on_reserve_; }
 
  private:

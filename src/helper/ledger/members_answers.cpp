@@ -137,6 +137,10 @@ void Members::on_install(const Install& request, const Caller& caller) {
       return caller.refuse(fit.error());
     }
     const LedgerPart& part = request.ledger;
+    // What it remembers from another opening may be of an abandoned attempt.
+    if (std::ranges::none_of(of_run(part.run),
+                             [&](auto& copy) { return copy->epoch().shares_opening(part.epoch); }))
+      recent_digests_.forget(part.run);
     const std::shared_ptr<Member> member = add(part, Standing::kIntact);
     member->handle(member_event::Loaded{&part, *entry});
     member->handle(member_event::Visited{&request.visits});

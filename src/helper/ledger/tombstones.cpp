@@ -1,6 +1,7 @@
 #include "helper/ledger/tombstones.hpp"
 
 #include "helper/ledger/chain.hpp"
+#include "helper/ledger/lineage.hpp"
 
 namespace tp {
 namespace {
@@ -55,7 +56,13 @@ Task<Result<>> tell_fellows(Node& node, Members& members, RunId run) {
   const Epoch head = *members.newest(run);
   std::set<HelperId> names;
   for (const std::shared_ptr<Member>& tombstone : tombstones) {
-    for (const HelperEntry* fellow : untold_fellows(node, *tombstone)) names.insert(fellow->identity.id);
+    for (const HelperEntry* fellow : untold_fellows(node, *tombstone)) {
+      names.insert(fellow->identity.id);
+      if (latest_of(*tombstone).shares_opening(head)) continue;
+      // Without the store, only an epoch of its own opening retires its copy.
+      const Decided notice{fellow->identity.id, run, latest_of(*tombstone), node.self.incarnation};
+      node.ask(fellow->identity.address, notice, kTellingPatience, Inbox<Answer<bool>>(node.loop));
+    }
   }
   for (const Identity& member : head.members) {
     if (node.draining() && member.id != node.self.id) names.insert(member.id);

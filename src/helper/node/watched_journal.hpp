@@ -38,6 +38,7 @@ class WatchedJournal final : public Journal {
   [[nodiscard]] uint64_t footprint() const override { return journal_.footprint(); }
   [[nodiscard]] uint64_t room_on_disk() override { return journal_.room_on_disk(); }
   [[nodiscard]] bool has_unread_parts() const override { return journal_.has_unread_parts(); }
+  [[nodiscard]] bool could_read_all() const override { return journal_.could_read_all(); }
   [[nodiscard]] bool is_on_reserve() const override { return journal_.is_on_reserve(); }
 
  private:
