@@ -43,6 +43,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Admission in a burst of 80,000 ranks](admission.md). **Superseded** by [send-path](send-path.md).
 - [Commits in a crowd](commits-in-a-crowd.md). **Partly superseded** by [send-path](send-path.md): its pacing of ranks.
 - [Leads about crowds and late answers](leads-crowds.md)
+- [Leads on links and repair](leads-links-and-repair.md)
 - [Commits in the full crowd: asking holders, and hedging](commits-in-doubt-in-the-full-crowd.md)
 - [The cost of waiting](cost-of-waiting.md). **Superseded** by [send-path](send-path.md).
 - [Full links](full-links.md). **Superseded** by [send-path](send-path.md).
