@@ -177,7 +177,8 @@ class Helper::Parts {
     if (depot_.has_unread_records()) {
       refusal_ = {Code::kUnavailable,
                   "some records could not be read at the start, and may be the only copies of saved blocks. "
-                  "Keep the folder, and start a helper in it again"};
+                  "Keep the folder, and start a helper in it again. If that does not help, see 'A lost "
+                  "helper' in docs/troubleshooting.md"};
     }
     members_.close();
     co_await membership_.leave();
