@@ -33,3 +33,38 @@ storms at once leave most votes with one member, which is what makes helpers use
 **With 1,200 ranks** release 0.3.0 took 5.2 to 10.5 s in three runs, one of which had 12 IN_DOUBT. Later builds took 1.9 to 6.9 s, and 4 of 13 runs had
 some in doubt, at most 108 where they were counted. The ceilings were first 13 s and 600, and then 10 s and 300 at the tester's request. The next run
 took 10.3 s and failed. They are now 20 s and 600, which catches only a collapse. The lateness itself is not fixed.
+
+## A review of the later changes
+
+A model that wrote none of them read the changes to existing checks, promises and limits from 343ed6db to d39ab724. It ran nothing.
+
+| Change | Verdict |
+|---|---|
+| Tombstones | **Weaker.** The operator now also removes the entry of a helper that drained while etcd was only slow or gave errors. No seed or reason is recorded |
+| Helpers under a limit on memory | **Weaker.** The burst that showed the bug had 10 MiB to spare. Now one block has 10 MiB, and a burst has 100 |
+| Journals that cannot be read | **Weaker** than when first written. The read error passes, so nothing requires BUSY while it lasts, and a drain may succeed if the log says that it has passed |
+| Seed 98 of `--long-queue` | It must now pass, but only because the seeds were drawn anew. **The open bug has no test** |
+| Fortran's series into `state%psi%re` | **Weaker.** It has three dimensions, since two are refused again. The manual says so, but the README does not, and no test is expected to fail for it |
+| Heavy bursts run one at a time | As strict in load, faults and limits. They no longer meet other tests' load, which was never part of the case. Release 0.3.0 was no faster, but why CI's disk was slow is not known |
+| A holder's answer during a vote | As strict. The old test required the bug. The 0.6 s limit stays, and a new case refuses an old, quick answer |
+| 1,200 ranks on one core | Stricter: 2 s and no doubt, in place of the ceilings above. Only four recorded runs support it |
+| `simulation.jam` | Stricter. The old load may end in doubt in 3 of 20 seeds, not in any number, and stall for 27 s, not 35. The expected failure has a denser load |
+| A repeated or disputed attribute | As strict. The old test required the stale value, against the manual |
+| Windows that were restored | As strict about gaps. They now wait for their folder, and are not computed again. The case that keeps its snapshots has gone |
+| A window takes the ballast's room | It may take 40 s, not 20, and must now spare ballast that a run relies on |
+| What expiry leaves counts towards a quota | Reversed with a fix that was undone. The README has the bug, with an expected failure |
+| Merged attributes | A file may have 68 MiB, not 20, as the design changed. A new test bounds replaced values |
+| A third full disk in the test of exposure, a marked bucket, and 30 s of outage around `close` | As strict. Only the set-up differs |
+| CI's lanes, the planted bug, and the other edited tests | As strict or stricter. Every stage still runs |
+| `promises.md`, and the limit for starved ranks | No promise is narrowed, and that limit excuses less |
+| The new limit on changing attributes | It breaks no promise |
+| The new limit on an idle run from another store | **A small narrowing** of "`status` lists unfinished runs that have left any pool". A fix was judged costly, and not shown impossible. It is listed twice |
+
+No new test lacks a check. These could fail on a busy machine:
+
+- The 1,200 ranks took up to 1.4 s of their 2, and share the disk with other tests.
+- `test_restored_runs.py` looks for a run in `status`, though the run may leave after 2 idle seconds.
+- With an empty plug-in folder the median step must take under 0.25 s. The dashboard has 6 s to count, and a late rank 5 s to open.
+- The tests that signal `tidepool run` and then its children must do both within 0.5 s.
+
+The test of a late `share` does not wait for the woken helper to act, so it could pass without its fix.
