@@ -105,7 +105,8 @@ class Sweep {
     bool covered = true;
     if (options_.coverage) {
       using Paths = std::span<const char* const>;
-      for (const char* path : options_.failures == 1 ? Paths(kRarePaths) : Paths(kRarePathsOfTwo))
+      const Paths usual = options_.failures == 1 ? Paths(kRarePaths) : Paths(kRarePathsOfTwo);
+      for (const char* path : options_.plot == Plot::kLostStripe ? Paths(kRarePathsOfALostStripe) : usual)
         counters_.try_emplace(path, 0);
       for (const auto& [event, count] : counters_) {
         fmt::print("{:>12} {}{}\n", count, event, count == 0 ? " was NEVER REACHED" : "");

@@ -27,9 +27,9 @@ constexpr std::array kRarePaths{
     // With a ledger of several pages.
     "ledger_copied_early",
     // With parity.
-    "record_fetched_for_stripe", "record_rebuilt", "record_rebuilt_in_store", "sibling_fetched",
-    "sibling_read_from_store", "stripe_flushed_on_request", "stripe_left_in_store",
-    "stripes_dropped_as_published", "stripes_recovered", "stripes_refused", "cheat_with_parity",
+    "record_fetched_for_stripe", "record_rebuilt", "sibling_fetched", "sibling_read_from_store",
+    "stripe_flushed_on_request", "stripe_left_in_store", "stripes_dropped_as_published", "stripes_recovered",
+    "stripes_refused", "cheat_with_parity",
     // As runs go idle, leave and come back.
     "idle_ledger_parked", "ledger_read_in_pages", "run_brought_back", "run_left",
     // Counted by the simulation.
@@ -44,5 +44,8 @@ constexpr std::array kRarePaths{
 constexpr std::array kRarePathsOfTwo{"fault_holders_lost", "parity_fetched",      "record_passed_to_peers",
                                      "record_rebuilt",     "record_repaired",     "setting_took_effect",
                                      "stripe_copied",      "stripe_left_in_store"};
+
+// Of --lost-stripe. Plain seeds take it too seldom to be sure of it.
+constexpr std::array kRarePathsOfALostStripe{"record_rebuilt_in_store"};
 
 }  // namespace tp::sim
