@@ -47,7 +47,7 @@ A model that wrote none of them read the changes to existing checks, promises an
 | Fortran's series into `state%psi%re` | **Weaker.** It has three dimensions, since two are refused again. The manual says so, but the README does not, and no test is expected to fail for it |
 | Heavy bursts run one at a time | As strict in load, faults and limits. They no longer meet other tests' load, which was never part of the case. Release 0.3.0 was no faster, but why CI's disk was slow is not known |
 | A holder's answer during a vote | As strict. The old test required the bug. The 0.6 s limit stays, and a new case refuses an old, quick answer |
-| 1,200 ranks on one core | Stricter: 2 s and no doubt, in place of the ceilings above. Only four recorded runs support it |
+| 1,200 ranks on one core | Stricter: 2 s and no doubt, in place of the ceilings above. Only four recorded runs support it. It then failed in CI, and has those ceilings again |
 | `simulation.jam` | Stricter. The old load may end in doubt in 3 of 20 seeds, not in any number, and stall for 27 s, not 35. The expected failure has a denser load |
 | A repeated or disputed attribute | As strict. The old test required the stale value, against the manual |
 | Windows that were restored | As strict about gaps. They now wait for their folder, and are not computed again. The case that keeps its snapshots has gone |

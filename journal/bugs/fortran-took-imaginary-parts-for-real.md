@@ -9,3 +9,6 @@
 **Cost.** `state%z%re` of a matrix must be written `real(state%z)`. The test that read a series into one now has three dimensions.
 
 **Test.** `test_imaginary_parts_are_never_taken_for_the_real_ones`.
+`test_fortran_puts_the_real_part_of_a_matrix_in_a_component` is expected to fail.
+
+**Still open.** The tester of this fix saw interleaved parts saved after `associate (q => state%z%im)`, its form with `%re`, and `reshape(state%z%im, ...)`. gfortran gets the `associate` with `%re` wrong without Tidepool too.

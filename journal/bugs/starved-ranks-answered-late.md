@@ -76,4 +76,6 @@ They run at idle priority, so we suppose that one lost the core while it held a 
 
 **Left.** Private uplinks, and the parts of whole steps, take no turns. The uplink counts cores by affinity, and not by a cgroup's quota.
 
-**Tests.** `test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds` now holds 1,200 ranks to 2 s and no doubt. `TakingTurns` has the order and the paused ranks.
+**Tests.** `TakingTurns` has the order and the paused ranks.
+
+**Still open.** The test of 1,200 ranks was held to 2 s after nine such runs. In the next, beside three other tests in CI, an answer took 8.0 s, for no known cause. It has its ceilings of 20 s and 600 doubts again.

@@ -166,6 +166,17 @@ class Refused(Exception):
     pass
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="gfortran 12 passes either part alike")
+def test_fortran_puts_the_real_part_of_a_matrix_in_a_component(output_of):
+    if "aimag(z)" in output_of("""
+type wave; complex(8), allocatable :: psi(:, :); end type
+type(wave) :: state
+allocate (state%psi(2, 2), source=(1d0, 5d0))
+call begin_step()
+call submit_or_print(step%put(tidepool_field("u", [2, 2]), [1, 1], state%psi%re))"""):
+        raise Refused
+
+
 @pytest.mark.xfail(strict=True, raises=Refused, reason="gfortran 12 passes the cells, and not the component")
 def test_fortran_puts_a_transposed_component(output_of):
     if "transpose(cells%x)" in output_of("""

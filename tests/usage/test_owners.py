@@ -133,8 +133,12 @@ def test_python_readers_and_a_folder_whose_maker_died(centre):
     assert python("ann", "list(store), store['jet'][1]['rho'].shape") == "['jet', 'jet.over2'] (8, 8)\n"
     assert python("bo", "list(store)") == "[]\n"
     assert "Denied: /mnt/home/store/jet is private" in python("bo", "store.wait('jet')")
-    centre.run("service", "chmod", "1700", "/mnt/home/store/jet")
-    assert "Timeout" in python("ann", "store.wait('jet', timeout=0)")
+
+    def reads_as_absent():  # The pool may still be at work on the run, and then mends the folder.
+        centre.run("service", "chmod", "1700", "/mnt/home/store/jet")
+        return "Timeout" in python("ann", "store.wait('jet', timeout=0)")
+
+    wait_until(reads_as_absent)
     centre.write("ann", "jet", run="1")
     assert centre.readers("jet") == {"ann"}
 
