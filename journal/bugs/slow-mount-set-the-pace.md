@@ -18,4 +18,4 @@ that has not been timed for a minute, or was three times as fast. That one also 
 Letting a second member race the first was not built: under a store that is slow for all it would do each step's reads and analyses twice.
 The assembler's case of the test fails without this. The step at which the mount turns slow is still late, by 6 s in that test, and a mount that is slow only for reads is not noticed.
 
-**Seen again once,** in CI, with the slow mount on the assembler. A backup had taken over, but waited 4.8 s for the packs of later steps, and step 59 missed its 12 s. The cause is not known. 24 further runs passed, as did 24 of edb1071b.
+**Seen again** in two whole runs of CI in a row, with the slow mount on the assembler. In the first, a backup had taken over, but waited 4.8 s for the packs of later steps, and step 59 missed its 12 s. The cause is not known. 24 runs outside CI passed, as did 24 of edb1071b.

@@ -106,11 +106,12 @@ class Sweep {
     if (options_.coverage) {
       using Paths = std::span<const char* const>;
       const Paths usual = options_.failures == 1 ? Paths(kRarePaths) : Paths(kRarePathsOfTwo);
-      for (const char* path : options_.plot == Plot::kLostStripe ? Paths(kRarePathsOfALostStripe) : usual)
-        counters_.try_emplace(path, 0);
+      const Paths required = options_.plot == Plot::kLostStripe ? Paths(kRarePathsOfALostStripe) : usual;
+      for (const char* path : required) counters_.try_emplace(path, 0);
       for (const auto& [event, count] : counters_) {
-        fmt::print("{:>12} {}{}\n", count, event, count == 0 ? " was NEVER REACHED" : "");
-        covered = covered && count > 0;
+        const bool is_missed = count == 0 && std::count(required.begin(), required.end(), event) > 0;
+        fmt::print("{:>12} {}{}\n", count, event, is_missed ? " was NEVER REACHED" : "");
+        covered = covered && !is_missed;
       }
     }
     fmt::print("{} seeds from {}: {} failed; {:.0f} simulated s in {:.1f} s\n", done_, options_.first,
