@@ -1,5 +1,7 @@
 #include "operator/local/process.hpp"
 
+#include <sys/ptrace.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -33,6 +35,32 @@ TEST_F(ProcessTest, TheLockNamesTheProcessOnlyWhileItLives) {
   EXPECT_TRUE(poll_until(30s, [&] { return is_paused(pid); }));
   kill_holders({folder.path});
   EXPECT_EQ(folder_holder(folder.path), std::nullopt);
+}
+
+TEST_F(ProcessTest, AStoppedProcessIsResumed) {
+  ASSERT_TRUE(launch({"/bin/sleep", "600"}));
+  const pid_t pid = folder_holder(folder.path).value();
+  signal_holder(folder.path, SIGSTOP);
+  ASSERT_TRUE(poll_until(30s, [&] { return is_paused(pid); }));
+  resume_holder(folder.path);
+  EXPECT_FALSE(is_paused(pid));
+}
+
+TEST_F(ProcessTest, OneThatATracerHoldsGetsNoSignal) {
+  const std::string lock = folder.path / kLockName;
+  const pid_t pid = fork();
+  if (pid == 0) {
+    if (take_lock(lock.c_str()) && ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) == 0) raise(SIGSTOP);
+    _exit(0);
+  }
+  int status = 0;
+  ASSERT_EQ(waitpid(pid, &status, 0), pid);
+  ASSERT_TRUE(is_paused(pid));
+
+  resume_holder(folder.path);
+  ASSERT_EQ(ptrace(PTRACE_CONT, pid, nullptr, nullptr), 0);
+  ASSERT_EQ(waitpid(pid, &status, 0), pid);
+  EXPECT_TRUE(WIFEXITED(status)) << "it got signal " << WSTOPSIG(status);
 }
 
 TEST_F(ProcessTest, AKilledProcessIsGoneAtOnce) {

@@ -78,9 +78,10 @@ std::optional<pid_t> folder_holder(const fs::path& folder) {
   return pid;
 }
 
+bool is_stopped_by_signal(pid_t pid) { return status_field(pid, "State:").ends_with("(stopped)"); }
+
 bool is_paused(pid_t pid) {
-  const std::string state = status_field(pid, "State:");
-  return state.ends_with("(stopped)") || state.ends_with("(tracing stop)");
+  return is_stopped_by_signal(pid) || status_field(pid, "State:").ends_with("(tracing stop)");
 }
 
 std::vector<std::string> command_of(pid_t pid) {

@@ -29,6 +29,7 @@ std::optional<pid_t> folder_holder(const std::filesystem::path& folder);
 // The same, without the wait, given the file.
 std::optional<pid_t> lock_holder(const std::filesystem::path& file);
 
+bool is_stopped_by_signal(pid_t pid);
 // True if it is stopped by a signal or a debugger.
 bool is_paused(pid_t pid);
 

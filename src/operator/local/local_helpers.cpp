@@ -44,7 +44,7 @@ Standing advance_to_gone(const fs::path& home) {
   }
   if (!state.pid) return Standing::kStopped;
   if (state.phase == HelperPhase::kServing) signal_holder(home, SIGTERM);
-  if (is_paused(*state.pid)) signal_holder(home, SIGCONT);
+  resume_holder(home);
   return Standing::kOnItsWay;
 }
 

@@ -6,7 +6,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <csignal>
 
 #include "helper/setup/helper_folder.hpp"
 #include "operator/admin/admin_client.hpp"
@@ -218,7 +217,7 @@ Result<> resize(PoolFolder& folder, int helpers, const Waiting& waiting) {
 Result<> drain_all(PoolFolder& folder, const Waiting& waiting) {
   const ResizePlan plan = plan_for(folder, 0);
   if (plan.drain.empty()) return {};
-  for (const fs::path& home : folder.process_folders()) signal_holder(home, SIGCONT);
+  for (const fs::path& home : folder.process_folders()) resume_holder(home);
   // The dead could not join helpers of another release. All that those have saved is in their folders.
   if (!dead_among(folder, plan.drain).empty() && !check_not_refused(folder.root())) {
     waiting.progress("the running helpers refuse this program, so all are started again before they drain");

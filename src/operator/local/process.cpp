@@ -27,6 +27,11 @@ void signal_holder(const fs::path& folder, int signal) {
   signal_if(*pid, signal, [&] { return lock_holder(folder / kLockName) == pid; });
 }
 
+void resume_holder(const fs::path& folder) {
+  const std::optional<pid_t> pid = folder_holder(folder);
+  if (pid && is_stopped_by_signal(*pid)) signal_holder(folder, SIGCONT);
+}
+
 void kill_holders(const std::vector<fs::path>& folders) {
   for (const fs::path& folder : folders) signal_holder(folder, SIGKILL);
   poll_until(10s, [&] { return std::ranges::none_of(folders, [](auto& f) { return !!folder_holder(f); }); });
