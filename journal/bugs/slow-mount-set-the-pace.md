@@ -18,4 +18,18 @@ that has not been timed for a minute, or was three times as fast. That one also 
 Letting a second member race the first was not built: under a store that is slow for all it would do each step's reads and analyses twice.
 The assembler's case of the test fails without this. The step at which the mount turns slow is still late, by 6 s in that test, and a mount that is slow only for reads is not noticed.
 
-**Seen again** in two whole runs of CI in a row, with the slow mount on the assembler. In the first, a backup had taken over, but waited 4.8 s for the packs of later steps, and step 59 missed its 12 s. The cause is not known. 24 runs outside CI passed, as did 24 of edb1071b.
+## A backlog that had already asked it
+
+**Found** by CI: the assembler's case failed in two whole runs of three, and never apart. With the pool's folders in memory it failed 9 times in 10, since all steps are then sent before the first is published.
+
+**Cause.** A backup that took over asked for the packs of 24 steps at once. A lag counted only when its round had ended, and only for later rounds. So steps that had asked the slow helper waited out its next 4.5 s of syncs.
+Wrong guesses: that the 10 s had lapsed, or that a recent change had caused it.
+
+**Fix.** A lag counts as soon as it shows, and a step that waits only for a helper that is passed over turns to the second holders. It does not if other helpers were lately as slow.
+In 36 runs, the last step then came 5.0 to 7.1 s after the last send, of the 12 s allowed.
+
+Leaving a helper after one long wait was rejected: a step with one large pack would always write it twice. So was passing over each member that is relieved after 8 s, which a store that is slow for all causes too.
+
+**Tests.** `AskingHolders.*`, on the simulated clock.
+
+**Cost.** That helper's records of up to 24 steps may be written twice.

@@ -47,7 +47,7 @@ Task<Result<Collection>> Collector::collect() {
     const Round round = kRounds[next++];
     if (missing_.empty() || (round == Round::kEveryoneAgain && !collection.unheard.empty())) break;
     if (round == Round::kEveryone && explained_by(collection.unheard)) break;
-    if (round == Round::kOtherHolders && failed_.empty()) continue;
+    if (round == Round::kOtherHolders && failed_.empty() && !flusher_.passes_one_over()) continue;
     if (before_others && !failed_.empty()) {
       const bool goes_on = co_await before_others();
       if (!goes_on) break;
@@ -66,7 +66,8 @@ Task<Result<Collection>> Collector::collect() {
       node_.count(round == Round::kEveryone ? "flush_everyone" : "flush_all_holders");
     }
     const Instant asked = node_.loop.now();
-    collection.unheard = co_await flusher_.flush(orders_for(round));
+    const auto on_lag = round == Round::kPackers ? Flusher::OnLag::kLeave : Flusher::OnLag::kWait;
+    collection.unheard = co_await flusher_.flush(orders_for(round), on_lag);
     collection.waited += node_.loop.now() - asked;
     failed_.insert(collection.unheard.begin(), collection.unheard.end());
     const size_t known_parts = earlier_parts_.size();
@@ -122,15 +123,18 @@ std::vector<FlushOrder> Collector::orders_for(Round round) const {
 }
 
 // True if each missing block has a holder that keeps its lease and is only slow. Asking everyone would then
-// add to the load just when the pool or the store has too much.
+// add to the load just when the pool or the store has too much. But a holder that has gone may have an heir.
 bool Collector::explained_by(const std::vector<HelperId>& unheard) const {
   const std::set<HelperId> slow(unheard.begin(), unheard.end());
   const auto is_slow = [&](Incarnation incarnation) {
     const HelperEntry* helper = flusher_.holder(incarnation);
     return helper != nullptr && slow.contains(helper->identity.id);
   };
-  return std::ranges::all_of(
-      missing_, [&](const auto& item) { return std::ranges::any_of(item.second->holders, is_slow); });
+  const auto has_gone = [&](Incarnation incarnation) { return flusher_.holder(incarnation) == nullptr; };
+  return std::ranges::all_of(missing_, [&](const auto& item) {
+    return std::ranges::any_of(item.second->holders, is_slow) &&
+           std::ranges::none_of(item.second->holders, has_gone);
+  });
 }
 
 Task<Result<>> Collector::scan() {

@@ -9,6 +9,10 @@ constexpr Duration kLeastLag = 500ms;
 constexpr int kLagFactor = 8;
 constexpr Duration kLaggardsRest = 10s;
 
+bool is_lag(Duration took, Duration others_took) {
+  return took > std::max(kLeastLag, kLagFactor * others_took);
+}
+
 }  // namespace
 
 const HelperEntry* Flusher::holder(Incarnation incarnation) const {
@@ -41,24 +45,44 @@ bool Flusher::lags(const HelperId& helper) const {
   return laggard_.rounds > 1 && helper == laggard_.helper && node_.loop.now() - laggard_.last < kLaggardsRest;
 }
 
-Task<std::vector<HelperId>> Flusher::flush(std::vector<FlushOrder> orders) {
+Task<std::vector<HelperId>> Flusher::flush(std::vector<FlushOrder> orders, OnLag on_lag) {
   const Inbox<Outcome> outcomes(node_.loop);
   const Instant began = node_.loop.now();
+  std::multiset<HelperId> awaited;
   Scope calls;
-  for (FlushOrder& order : orders) calls.spawn(ask(std::move(order), outcomes));
-  std::vector<HelperId> unheard;
-  Duration others_took = 0s;
-  for (size_t awaited = orders.size(); awaited > 0; --awaited) {
-    const Outcome outcome = co_await outcomes;
-    if (!outcome.is_done) unheard.push_back(outcome.helper);
-    const Duration took = node_.loop.now() - began;
-    if (awaited == 1 && orders.size() > 1 && took > std::max(kLeastLag, kLagFactor * others_took)) {
-      const bool is_again = outcome.helper == laggard_.helper && began - laggard_.last < 2 * kLaggardsRest;
-      laggard_ = {outcome.helper, is_again ? laggard_.rounds + 1 : 1, node_.loop.now()};
-    }
-    others_took = took;
+  for (FlushOrder& order : orders) {
+    awaited.insert(order.request.to);
+    calls.spawn(ask(std::move(order), outcomes));
   }
+  std::vector<HelperId> unheard;
+  while (awaited.size() > 1) {
+    const Outcome outcome = co_await outcomes;
+    awaited.erase(awaited.find(outcome.helper));
+    if (!outcome.is_done) unheard.push_back(outcome.helper);
+  }
+  if (awaited.empty()) co_return unheard;
+  const std::optional<Outcome> last =
+      co_await await_last(outcomes, *awaited.begin(), began, orders.size() > 1, on_lag);
+  if (last && !last->is_done) unheard.push_back(last->helper);
   co_return unheard;
+}
+
+// The rounds of a backlog all begin before the first has ended. So a lag counts as soon as it shows, and for
+// the rounds that are under way too.
+Task<std::optional<Flusher::Outcome>> Flusher::await_last(Inbox<Outcome> outcomes, HelperId helper,
+                                                          Instant began, bool has_others, OnLag on_lag) {
+  const Duration others_took = node_.loop.now() - began;
+  if (others_took >= pace_.took || began - pace_.when > kLaggardsRest) pace_ = {others_took, node_.loop.now()};
+  for (bool may_count = has_others;;) {
+    const std::optional<Outcome> outcome = co_await outcomes.until(node_.loop.now() + kWritingHeartbeat);
+    const Duration took = node_.loop.now() - began;
+    if (is_lag(took, others_took) && std::exchange(may_count, false)) {
+      const bool is_again = helper == laggard_.helper && began - laggard_.last < 2 * kLaggardsRest;
+      laggard_ = {helper, is_again ? laggard_.rounds + 1 : 1, node_.loop.now()};
+    }
+    // The others may have been quick in this round only because they had written their packs before it.
+    if (outcome || (on_lag == OnLag::kLeave && lags(helper) && is_lag(took, pace_.took))) co_return outcome;
+  }
 }
 
 Task<> Flusher::ask(FlushOrder order, Inbox<Outcome> outcomes) {

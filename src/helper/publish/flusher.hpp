@@ -14,6 +14,8 @@ struct FlushOrder {
 
 class Flusher {
  public:
+  enum class OnLag : uint8_t { kWait, kLeave };
+
   Flusher(Node& node, size_t least_for_a_round)
       : node_(node), least_for_a_round_(least_for_a_round), patience_(node.loop, node.rpc) {}
 
@@ -23,13 +25,15 @@ class Flusher {
   // One that has lately been far slower than all others comes last. `votes` are in slot order.
   [[nodiscard]] std::vector<FlushOrder> plan(const StepName& step, std::span<const Vote* const> votes,
                                              const std::set<HelperId>& failed, Need need) const;
-  // Gives the helpers that refused or were silent.
-  Task<std::vector<HelperId>> flush(std::vector<FlushOrder> orders);
+  // Gives the helpers that refused or were silent. With kLeave, it may end before one that has come to be
+  // passed over has answered. The caller then plans again.
+  Task<std::vector<HelperId>> flush(std::vector<FlushOrder> orders, OnLag on_lag = OnLag::kWait);
   // Null if it has left, restarted, lost its lease or been forgotten.
   [[nodiscard]] const HelperEntry* holder(Incarnation incarnation) const;
 
   // For a helper that is known to be slow with the store.
   void pass_over(const HelperId& helper) { laggard_ = {helper, 2, node_.loop.now()}; }
+  [[nodiscard]] bool passes_one_over() const { return lags(laggard_.helper); }
 
  private:
   struct Outcome {
@@ -42,7 +46,14 @@ class Flusher {
     int rounds = 0;
     Instant last;
   };
+  // The longest that a round has lately waited for more than one helper.
+  struct Pace {
+    Duration took{0};
+    Instant when;
+  };
 
+  Task<std::optional<Outcome>> await_last(Inbox<Outcome> outcomes, HelperId helper, Instant began,
+                                          bool has_others, OnLag on_lag);
   Task<> ask(FlushOrder order, Inbox<Outcome> outcomes);
   [[nodiscard]] bool lags(const HelperId& helper) const;
 
@@ -50,6 +61,7 @@ class Flusher {
   size_t least_for_a_round_;
   WritingPatience patience_;
   Laggard laggard_;
+  Pace pace_;
 };
 
 }  // namespace tp
