@@ -10,6 +10,7 @@ import xarray
 
 import tidepool
 from faults.rig.shim import Call, Shim
+from open_bugs.expecting import expect, open_bug
 from support import whole_steps
 from support.build import TIDEPOOL, run_program
 from support.writing import noise
@@ -131,6 +132,52 @@ def test_times_that_xarray_cannot_decode_stay_numbers(simulation, connect, calen
     for dataset in (xarray.open_zarr(simulation.export("zarr")),
                     xarray.load_dataset(simulation.export("netcdf"), engine="netcdf4")):
         np.testing.assert_equal(dataset["time"].values, times)
+
+
+def fields_of_days(simulation, later, options):
+    """As xarray gives them. The second step has the values `later`, or lacks the field."""
+    steps = iter([[1, 2], later])
+
+    def fill(step):
+        put_ones(step)
+        if values := next(steps):
+            step.put("onset", np.array(values, float), units=DAYS, **options)
+
+    simulation.write([0, 1], fill)
+    return [dataset["onset"].values.ravel() for dataset in (
+        xarray.open_zarr(simulation.export("zarr")),
+        xarray.load_dataset(simulation.export("netcdf"), engine="netcdf4"),
+        xarray.load_dataset(simulation.path, engine="tidepool", decode_times=True))]
+
+
+NOLEAP = {"attributes": {"calendar": "noleap"}}
+
+
+@pytest.mark.parametrize("later, options, read", [
+    ([3, 1e9], {}, [1, 2, 3, 1e9]), ([-1e9, 3], {}, [1, 2, -1e9, 3]), ([3, np.inf], {}, [1, 2, 3, np.inf]),
+    ([np.nan, 2e5], {}, [1, 2, np.nan, 2e5]), ([-9, 2e5], {"fill_value": -9}, [1, 2, np.nan, 2e5]),
+    ([-9, 2e5], {"attributes": {"missing_value": -9.0}}, [1, 2, np.nan, 2e5]),
+    ([3, 4], {"attributes": {"scale_factor": 1e9}}, [1e9, 2e9, 3e9, 4e9]),
+    ([3, 2e5], {}, [1, 2, 3, 2e5]), ([-2e5, 3], {}, [1, 2, -2e5, 3]),
+    ([3, np.nan], NOLEAP, [1, 2, 3, np.nan]), (None, NOLEAP, [1, 2, np.nan, np.nan]),
+    ([3], NOLEAP, [1, 2, 3, np.nan])])
+def test_so_do_a_field_s(simulation, later, options, read):
+    for values in fields_of_days(simulation, later, options):
+        np.testing.assert_equal(values, read)
+
+
+@pytest.mark.parametrize("last, options, date", [
+    (9e4, {}, "2246-05-31"), (365_000, NOLEAP, "3000-01-01"), (np.nan, {}, "NaT"),
+    (1e20, {"fill_value": 1e20}, "NaT"), (1e20, {"attributes": {"missing_value": 1e20}}, "NaT")])
+def test_a_field_that_xarray_can_decode_keeps_its_dates(simulation, last, options, date):
+    for values in fields_of_days(simulation, [3, last], options):
+        assert [str(value)[:10] for value in values] == ["2000-01-02", "2000-01-03", "2000-01-04", date]
+
+
+@open_bug("the statistics have only the missing_value")
+def test_a_far_time_is_seen_behind_a_farther_missing_value(simulation):
+    values = fields_of_days(simulation, [3, 2e5, 1e20], {"attributes": {"missing_value": 1e20}})[0]
+    expect(str(values[4]).startswith(("2547-", "200000")), f"the time reads as {values[4]}")
 
 
 def test_a_timeline_keeps_the_calendar_on_which_its_runs_agree(simulation):

@@ -45,7 +45,7 @@ Result<Buffer> read_padded(const Step& step, const FieldResult* field, const Var
   });
 }
 
-Attributes with_units(Attributes attributes, const FieldSpec& field, Reach reach = {}) {
+Attributes with_units(Attributes attributes, const FieldSpec& field, Reach reach) {
   const std::string units = cf_units(field, reach);
   if (!units.empty()) attributes["units"] = {.text = units};
   if (units != field.units) attributes["declared_units"] = {.text = field.units};
@@ -130,7 +130,7 @@ std::vector<Coordinate> coordinates_of(const Dataset& dataset) {
 }
 
 Attributes stored_attributes(const Dataset& dataset, const Variable& variable) {
-  return with_units(cf_attributes(dataset, variable), variable.field);
+  return with_units(cf_attributes(dataset, variable), variable.field, variable.reach);
 }
 
 }  // namespace tp

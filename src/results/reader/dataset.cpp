@@ -133,6 +133,9 @@ void lay_along_steps(Dataset& dataset, SurveyedField& surveyed, UniqueNames& nam
                        ? with_components(Dtype::kFloat64, components_of(field.dtype))
                        : field.dtype;
   variable.step_axis = lacks_steps && is_wide ? names.take("step_" + field.name) : dataset.step_name;
+  variable.reach.has_gaps |=
+      variable.is_padded || (!variable.only_step && variable.step_axis == dataset.step_name &&
+                             std::ranges::count(variable.present, false) > 0);
   const auto has = [&](const char* attribute) { return field.attributes.contains(attribute); };
   variable.masked = !is_wide || has("scale_factor") || has("add_offset");
   if (!variable.masked && (field.fill_value || has("missing_value"))) {
@@ -214,16 +217,13 @@ void set_time_scale(Dataset& dataset) {
       dataset.time_scale.calendar.clear();
       changer = later;
     } else if (own != later->time_scale &&
-               cf_units(own.as_field()) != cf_units(later->time_scale.as_field())) {
+               cf_units(own.as_field(), {}) != cf_units(later->time_scale.as_field(), {})) {
       changer = later;
     }
     later = &step;
   }
-  dataset.time_scale.has_gaps =
-      std::ranges::any_of(dataset.steps, [](const DatasetStep& step) { return !step.label.time; });
-  Reach& reach = dataset.time_scale.reach;
   for (const DatasetStep& step : dataset.steps)
-    reach = std::minmax({reach.first, reach.second, step.label.time.value_or(0)});
+    dataset.time_scale.reach.add(step.label.time.value_or(std::numeric_limits<double>::quiet_NaN()));
   if (changer == nullptr) return;
   dataset.time_scale.units.clear();
   dataset.remarks.push_back(

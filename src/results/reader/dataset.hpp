@@ -50,6 +50,7 @@ struct Variable {
   std::optional<size_t> only_step;
   ErrorBound error;                      // Over the dataset's steps.
   ValidRange valid;                      // Likewise.
+  Reach reach;                           // Likewise, if its units may name a date.
   bool has_wide_level = false;           // On some level it has an integer that float64 may not hold.
   std::optional<Error> decoding_change;  // See check_decoded_alike().
 

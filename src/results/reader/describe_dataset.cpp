@@ -28,8 +28,8 @@ Json describe(const Dataset& dataset) {
     if (variable.step_axis != dataset.step_name) json["positions"] = dataset.positions_of(variable);
     json["masked"] = variable.masked;
     json["attributes"] = describe(cf_attributes(dataset, variable));
-    json["undated"] = is_undated(variable.field);
-    json["cf_units"] = cf_units(variable.field);
+    json["undated"] = is_undated(variable.field, variable.reach);
+    json["cf_units"] = cf_units(variable.field, variable.reach);
     json["tile"] = variable.on_axes(variable.tile);
     json["kind"] = name_of(variable.kind);
     Json& lacking = json["lacking"] = Json::array();

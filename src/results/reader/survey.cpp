@@ -70,7 +70,8 @@ uint64_t most_cells_of_a_level(const Step& step, const std::string& field) {
 
 struct OpenedStep {
   std::optional<Step> step;
-  std::set<uint32_t> wide;  // The ids of the levels with an integer that float64 may not hold.
+  std::set<uint32_t> wide;            // The ids of the levels with an integer that float64 may not hold.
+  std::map<uint32_t, Reach> reaches;  // By id, of those whose units may name a date.
 };
 
 Result<OpenedStep> open_step(const DatasetStep& entry) {
@@ -78,12 +79,14 @@ Result<OpenedStep> open_step(const DatasetStep& entry) {
   if (!step) return fail(step.error());
   OpenedStep opened{*step};
   for (const FieldSpec& field : step->declaration().fields) {
-    if (!is_integer(field.dtype) || size_of(scalar_of(field.dtype)) < 8) continue;
+    const bool may_be_wide = is_integer(field.dtype) && size_of(scalar_of(field.dtype)) >= 8;
+    if (!may_be_wide && !may_name_a_date(field)) continue;
     const auto levels = step->load(step->outline().ids_of(field.name));
     if (!levels) return fail(levels.error());
     for (const FieldResult* level : *levels) {
       const Stats& stats = level->stats;
-      if (stats.count > 0 && (is_past_float64(stats.min) || is_past_float64(stats.max)))
+      if (may_name_a_date(field)) opened.reaches[level->field] = reach_of(step->spec(*level), stats);
+      if (may_be_wide && stats.count > 0 && (is_past_float64(stats.min) || is_past_float64(stats.max)))
         opened.wide.insert(level->field);
     }
   }
@@ -195,6 +198,7 @@ class Surveyor {
       known.variable.level_cells =
           std::max(known.variable.level_cells, most_cells_of_a_level(step, field.name));
       known.variable.valid.add(field);
+      if (opened.reaches.contains(id)) known.variable.reach.add(opened.reaches.at(id));
       known.is_wide |= opened.wide.contains(id);
       for (const uint32_t level : step.outline().ids_of(field.name))
         known.variable.has_wide_level |= opened.wide.contains(level);
