@@ -72,7 +72,8 @@ Task<std::vector<HelperId>> Flusher::flush(std::vector<FlushOrder> orders, OnLag
 Task<std::optional<Flusher::Outcome>> Flusher::await_last(Inbox<Outcome> outcomes, HelperId helper,
                                                           Instant began, bool has_others, OnLag on_lag) {
   const Duration others_took = node_.loop.now() - began;
-  if (others_took >= pace_.took || began - pace_.when > kLaggardsRest) pace_ = {others_took, node_.loop.now()};
+  if (others_took >= pace_.took || began - pace_.when > kLaggardsRest)
+    pace_ = {others_took, node_.loop.now()};
   for (bool may_count = has_others;;) {
     const std::optional<Outcome> outcome = co_await outcomes.until(node_.loop.now() + kWritingHeartbeat);
     const Duration took = node_.loop.now() - began;
