@@ -10,6 +10,7 @@ import pytest
 
 import tidepool
 from faults.rig.members import FAKETIME
+from faults.rig.shim import Call, Shim
 from support import cluster
 from support.build import TIDEPOOL, run_program
 from support.launchers import MPICH, MPICH_ON_TWO_HOSTS, OPEN_MPI
@@ -17,6 +18,8 @@ from support.processes import free_port, kill_and_wait, wait_until
 from support.writing import published
 from writer.ranks import (PRELUDE, assert_passes, assert_quiet, command, environment, launch, run, slow_rank,
                           through_ssh, under_mpich, under_srun, with_one_seed)
+
+OPEN = "<2>"  # The type of the request.
 
 
 def test_a_job_does_not_complete_the_step_of_one_that_died(shared_pool):
@@ -94,6 +97,20 @@ def test_but_not_if_the_earlier_had_died(shared_pool):
         late = "start(2, open_timeout=5); put([0], 1, value=2)"
         assert_quiet(run(shared_pool, "successor", late, **under_mpich(1, 2)))
     assert published(shared_pool, "successor", 0)["u"][...].tolist() == [2] * 8
+
+
+def test_the_wait_for_a_dead_launch_leaves_open_its_time(shared_pool, tmp_path):
+    """The wait ends with the look after 11.6 s, and the request to open then takes longer than the rest."""
+    slow = Shim(tmp_path / "rule")
+    slow.set(Call.REQUEST, OPEN, delay_s=1)
+    run(shared_pool, "outwaited", "start(2); put([0]); sim.flush(); os._exit(1)", **under_mpich(0, 2))
+    with slow_rank(shared_pool, "outwaited", "start(2); put([0], value=2); pause()", **under_mpich(0, 2)):
+        late = """
+import functools
+tidepool.connect = functools.partial(tidepool.connect, uplink="private")
+start(2, open_timeout=12.2); put([0], 1, value=2)"""
+        assert_quiet(run(shared_pool, "outwaited", late, **under_mpich(1, 2), **slow.variables))
+    assert slow.has_struck() and published(shared_pool, "outwaited", 0)["u"][...].tolist() == [2] * 8
 
 
 def after_exec(pool, name, text):

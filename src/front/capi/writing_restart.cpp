@@ -124,9 +124,9 @@ tidepool_status tidepool_engine_default_run(tidepool_pool* pool, const char* nam
   return tp::capi::with_writer(pool, [&](tp::Writer& writer) {
     return tp::choose_run(nullptr, {})
         .and_then([&](const tp::Launch& launch) { return writer.name_run(name, launch); })
-        .map([&](std::string chosen) {
+        .map([&](tp::NamedRun chosen) {
           thread_local std::string kept;
-          kept = std::move(chosen);
+          kept = std::move(chosen.run);
           *run = kept.c_str();
         });
   });

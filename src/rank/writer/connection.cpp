@@ -56,9 +56,8 @@ void Connection::ask(Declaration run, Request request, Duration timeout, Done<ty
 template void Connection::ask(Declaration, CheckRun, Duration, Done<RunProgress>);
 template void Connection::ask(Declaration, ListRunEnds, Duration, Done<std::vector<RunEnd>>);
 
-void Connection::find_run(Declaration declaration, Starter starter, Duration timeout,
-                          Done<std::string> done) {
-  call<std::string>(
+void Connection::find_run(Declaration declaration, Starter starter, Duration timeout, Done<NamedRun> done) {
+  call<NamedRun>(
       [this, declaration = std::move(declaration), starter, timeout](auto answer) mutable {
         finder_->find(std::move(declaration), starter, timeout, std::move(answer));
       },

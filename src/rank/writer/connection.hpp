@@ -35,7 +35,7 @@ class Connection {
                  Done<SeatPlace> done);
   template <class Request>
   void ask(Declaration run, Request request, Duration timeout, Done<typename Request::Reply> done);
-  void find_run(Declaration declaration, Starter starter, Duration timeout, Done<std::string> done);
+  void find_run(Declaration declaration, Starter starter, Duration timeout, Done<NamedRun> done);
   void note_place(Session::RunHandle run, uint32_t seat, const SeatPlace& place);
 
   // True if ranks here take turns at compressing, which only send() waits for.

@@ -11,7 +11,7 @@ Duration pause_at(Duration age) { return std::clamp(age / 4, kLeastPause, kLonge
 }  // namespace
 
 void RunFinder::find(Declaration declaration, Starter starter, Duration timeout,
-                     std::function<void(Result<std::string>)> done) {
+                     std::function<void(Result<NamedRun>)> done) {
   scope_.spawn(pursue(std::move(declaration), std::move(starter), timeout, std::move(done)));
 }
 
@@ -35,24 +35,26 @@ Task<Result<FoundRun>> RunFinder::ask(const Declaration& declaration, const Star
 }
 
 Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration timeout,
-                         std::function<void(Result<std::string>)> done) {
+                         std::function<void(Result<NamedRun>)> done) {
   const Instant began = loop_.now();
   Instant deadline = began + timeout;
   Result<FoundRun> found = fail(Code::kTimeout, "no answer");
+  bool had_rival = false;
   while (loop_.now() < deadline) {
     Result<FoundRun> answer = co_await ask(declaration, starter, std::min(kFindTime, deadline - loop_.now()));
     if (!answer && answer.error().permanent()) co_return done(fail(answer.error()));
     if (answer && answer->is_first) scope_.spawn(show_life(declaration, starter));
-    if (answer && starter.is_named) co_return done(declaration.id.run);
+    if (answer && starter.is_named) co_return done(NamedRun{declaration.id.run});
     if (answer && answer->run && starter.may_be_a_part && *answer->run != declaration.id.run) {
       co_return done(fail(Code::kInvalid,
                           "cannot tell whether {} belongs to an earlier launch or to another part of this "
                           "heterogeneous step: {}",
                           to_string(declaration.id), kRemedy));
     }
-    if (answer && answer->run) co_return done(*answer->run);
+    if (answer && answer->run) co_return done(NamedRun{*answer->run, had_rival});
     // To give up sooner would leave this launch short of a machine, and so a rival of the next.
-    if (answer && answer->has_rival) deadline = std::max(deadline, began + 3 * kSilenceOfTheEnded / 2);
+    had_rival |= answer && answer->has_rival;
+    if (had_rival) deadline = std::max(deadline, began + 3 * kSilenceOfTheEnded / 2);
     if (answer || !found) found = std::move(answer);
     co_await sleep(loop_, std::min(pause_at(loop_.now() - began), deadline - loop_.now()));
   }

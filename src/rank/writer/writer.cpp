@@ -57,10 +57,10 @@ Writer::Writer(const std::filesystem::path& path, const PoolFile& pool, const Wr
       connection_(path, pool, options.encode, options.sharing),
       background_(start_background_thread("tidepool-put", [this] { work_in_background(); })) {}
 
-Result<std::string> Writer::name_run(const std::string& simulation, const Launch& launch) {
-  if (!launch.starter) return launch.run;
+Result<NamedRun> Writer::name_run(const std::string& simulation, const Launch& launch) {
+  if (!launch.starter) return NamedRun{launch.run};
   const Declaration wish{.id = {simulation, launch.run}};
-  return wait_for_answer<std::string>(
+  return wait_for_answer<NamedRun>(
       [&](auto done) { connection_.find_run(wish, *launch.starter, options_.open_timeout, done); });
 }
 
@@ -69,10 +69,10 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   auto checked = normalize(std::move(declaration));
   if (!checked) return fail(checked.error());
   Instant deadline = now() + options_.open_timeout;
-  const Result<std::string> named = name_run(checked->id.name, launch);
+  const Result<NamedRun> named = name_run(checked->id.name, launch);
   if (!named) return fail(named.error());
-  checked->id.run = *named;
-  if (now() >= deadline) deadline = now() + options_.open_timeout;  // It has had to outwait another launch.
+  checked->id.run = named->run;
+  if (named->has_outwaited) deadline = now() + options_.open_timeout;
   const auto opened = wait_for_answer<Connection::OpenRun>(
       [&](auto done) { connection_.open(*checked, deadline - now(), done); });
   if (!opened) return fail(opened.error());
