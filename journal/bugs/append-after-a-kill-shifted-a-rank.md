@@ -17,3 +17,7 @@
 **Left.** With `Finish=false`, programs go on with one open run on purpose, and a job that died in its first step leaves no complete one. A rank cannot tell its living peers' endings from a dead job's.
 A job that writes anew still joins a killed run that is the newest, and gets an error unless it repeats that run's steps.
 `test_also_if_its_runs_are_left_open` is expected to fail.
+
+**An attempt for `Finish=false` failed.** With the fix applied to those jobs too, that test passed. But a program in which ranks 0 and 1 append, and then ranks 0 and 2, lost its second step.
+Rank 0 went on with its open run, as the manual promises, and rank 2 took itself for a restart and began the next. Both exited with 0, and neither half was published.
+Rank 2 makes the same calls, and finds the same run, as a rank of a restart. `test_other_ranks_of_a_program_go_on_with_the_run_that_it_has_left_open` now holds that case.

@@ -277,6 +277,21 @@ def test_also_if_its_runs_are_left_open(site):
     expect(steps == [[number] * 2 for number in range(4)], f"the steps are {steps}")
 
 
+def test_other_ranks_of_a_program_go_on_with_the_run_that_it_has_left_open(site):
+    site.use_pool(Run="case", Finish="false")
+    site.python("""
+from mpi4py import MPI
+world = MPI.COMM_WORLD
+for number, partner in enumerate([1, 2]):
+    pair = world.Split(world.rank in (0, partner))
+    if world.rank in (0, partner):
+        adios = adios2.Adios("adios2.xml", pair)
+        with adios2.Stream(adios.declare_io("output"), "pairs.bp", "a", pair) as file:
+            file.write("n", np.array([number]), [2], [pair.rank], [1])
+    world.Barrier()""", ranks=3)
+    assert [values.tolist() for values in values_in(site, "pairs", 1)] == [[0, 0], [1, 1]]
+
+
 def test_a_program_may_change_its_folder_respell_its_file_and_fork(site):
     (site.dir / "pool").symlink_to(site.pool.dir)
     site.use_pool(Pool="pool")
