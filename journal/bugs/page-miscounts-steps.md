@@ -11,3 +11,5 @@
 **Test.** `test_the_page_counts_only_the_steps_that_are_kept`, `test_the_page_counts_the_steps_of_a_run_whose_ledger_does_not_answer`.
 
 **Cost.** One listing for each run on the page, every 10 s or less often.
+
+The first test gave the page 6 s. But the thread rests twenty times as long as its listing took, so a listing that is held up for 0.3 s would use them up. It now waits for the count, which never fell without the fix.

@@ -73,7 +73,7 @@ def test_the_page_counts_only_the_steps_that_are_kept(simulation):
         await_text(page, "#step-name", "Step 2")
         simulation.pool.run("rm", simulation.name, "--before", 2)
         assert results.steps() == [2]
-        wait_until(lambda: text_of(page, "#runs td.number").strip() == "1", 6, "a count of one step")
+        wait_until(lambda: text_of(page, "#runs td.number").strip() == "1", what="a count of one step")
 
 
 def test_the_page_names_one_missing_writer_in_the_singular(make_pool):

@@ -1,5 +1,6 @@
 """`tidepool run` gives a job a fresh run, and the verdict that none of its ranks can give."""
 
+import contextlib
 import os
 import shlex
 import signal
@@ -195,6 +196,8 @@ def test_a_batch_system_s_signal_reaches_the_job(sent):
         assert running.wait(timeout=60) == 9
 
 
+ROUND_S = 0.5  # The time that a sender has to reach all of a job's processes.
+
 # Names each signal that it gets, and ends with SIGUSR2. With an argument it leaves its group or session.
 LISTENER = """
 import os, signal, sys
@@ -229,7 +232,7 @@ def test_a_signal_to_the_process_group_reaches_the_job_once(sent, leaves):
             running.send_signal(signal.SIGCONT)
             if leaves:
                 hears()
-            wait_until(lambda: not is_pending(running.pid, sent), what="the signal to be taken")
+            await_taking(running, sent)
         running.send_signal(signal.SIGUSR2)
         assert running.stdout.read() == "" and running.wait() == 0
 
@@ -243,20 +246,42 @@ def children_of(pid):
     return wait_until(all_four, what="the command's children")
 
 
-def heard_again(then, *arguments):
-    """The signals after the first, if the command gets one and then those of its children that are chosen."""
+@contextlib.contextmanager
+def listening(*arguments):
     with subprocess.Popen([*judged(), sys.executable, "-c", LISTENER, *arguments], stdout=subprocess.PIPE,
                           text=True, start_new_session=True) as running:
         running.stdout.readline()
-        children = children_of(running.pid)
-        running.send_signal(signal.SIGUSR1)
-        time.sleep(0.02)
-        for pid in then(running.pid, children):
-            os.kill(pid, signal.SIGUSR1)
-        assert running.stdout.readline() == "SIGUSR1\n"
-        running.send_signal(signal.SIGUSR2)
-        assert running.wait() == 0
-        return running.stdout.read()
+        yield running, children_of(running.pid)
+
+
+def await_taking(running, sent):
+    wait_until(lambda: not is_pending(running.pid, sent), what="the signal to be taken")
+
+
+def heard_to_the_end(running):
+    await_taking(running, signal.SIGUSR1)
+    running.send_signal(signal.SIGUSR2)
+    assert running.wait() == 0
+    return running.stdout.read()
+
+
+def heard_again(then, *arguments):
+    """The signals after the first, if the command gets one and then those of its children that are chosen."""
+    for _ in range(20):
+        with listening(*arguments) as (running, children):
+            chosen = then(running.pid, children)
+            began = time.monotonic()
+            running.send_signal(signal.SIGUSR1)
+            time.sleep(0.02)
+            for pid in chosen:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGUSR1)
+            was_one_round = time.monotonic() - began < ROUND_S
+            assert running.stdout.readline() == "SIGUSR1\n"
+            heard = heard_to_the_end(running)
+        if was_one_round:  # Otherwise this test, held up, has sent two signals.
+            return heard
+    pytest.fail("this process is too slow to signal five others in one round")
 
 
 @pytest.mark.parametrize("then", [lambda _, children: children, lambda group, _: [-group]],
@@ -306,7 +331,14 @@ def test_a_search_for_the_job_s_words_does_not_find_the_command_too():
 
 @open_bug("nothing shows that the job has had it")
 def test_so_does_one_for_only_the_command_and_the_job():
-    expect(heard_again(lambda _, children: children[:1]) == "", "it came twice")
+    with listening() as (running, (solver, *_)):
+        running.send_signal(signal.SIGSTOP)  # A second signal would merge with one that is pending.
+        os.waitpid(running.pid, os.WUNTRACED)
+        for pid in running.pid, solver:
+            os.kill(pid, signal.SIGUSR1)
+        assert running.stdout.readline() == "SIGUSR1\n"
+        running.send_signal(signal.SIGCONT)
+        expect(heard_to_the_end(running) == "", "it came twice")
 
 
 def test_signals_in_quick_succession_all_arrive():
@@ -315,7 +347,8 @@ def test_signals_in_quick_succession_all_arrive():
         running.stdout.readline()
         for sent in signal.SIGUSR1, signal.SIGINT, signal.SIGUSR2:
             running.send_signal(sent)
-            time.sleep(0.1)
+            if sent != signal.SIGUSR2:
+                await_taking(running, sent)
         assert sorted(running.stdout.read().split()) == ["SIGINT", "SIGUSR1"]
 
 

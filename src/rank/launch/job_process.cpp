@@ -124,10 +124,10 @@ class Relay {
   [[nodiscard]] bool is_idle() const { return held_.empty(); }
 
   void work(pid_t job) {
+    const Instant now = std::chrono::steady_clock::now();  // Before the last look at what the job has had.
     for (const int each : kAwaited) take(each, job);
     for (Bystander* each : {&inside_, &outside_, &detached_}) each->forget_old_signals();
-    for (; !held_.empty() && held_.front().due <= std::chrono::steady_clock::now(); held_.pop_front())
-      kill(job, held_.front().signal);
+    for (; !held_.empty() && held_.front().due <= now; held_.pop_front()) kill(job, held_.front().signal);
   }
 
  private:
