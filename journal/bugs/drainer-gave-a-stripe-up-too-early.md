@@ -6,7 +6,7 @@
 
 **Fix.** Each sibling can spoil only one try, so a stripe is given up after more tries than it has records.
 
-**Test.** `APoolThatStopsRebuildsARecordWhileItsSiblingsGoToTheStore` in `tests/publish/repair_test.cpp`.
+**Test.** `APoolThatStopsRebuildsARecordWhileItsSiblingsGoToTheStore` in `tests/publish/repair_in_drains_test.cpp`.
 
 **A wrong guess.** The first form of the test passed without the fix. It takes a slow store to meet the race twice.
 

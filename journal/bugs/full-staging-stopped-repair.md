@@ -6,7 +6,7 @@
 
 **Fix.** New blocks now stop short of that limit, by this helper's share of what one other holds: a third in a pool of up to six, and an eighth from fifteen helpers on. Repairs and drains may use the rest. Records of a stripe that are only overdue may not.
 
-**Test.** `SendersLeaveRoomForARepair` in `tests/publish/repair_test.cpp`.
+**Test.** `SendersLeaveRoomForARepair` in `tests/publish/repair_room_test.cpp`.
 
 **Cost.** Sends are busy from 58% to 77% of `--staging-limit`, not from 87.5%.
 

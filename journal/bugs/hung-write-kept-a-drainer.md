@@ -6,6 +6,6 @@
 
 **Fix.** It waits only for a write that has reached the store, and for 10 s. It also hears that a stripe's holders are stuck when their writes hang, not only when they fail. A drained process ends without its hung threads.
 
-**Test.** `tests/faults/test_hung_drains.py`, and `AStuckDiskDoesNotKeepADrainerWhoseRecordsAreStored` in `tests/publish/repair_test.cpp`.
+**Test.** `tests/faults/test_hung_drains.py`, and `AStuckDiskDoesNotKeepADrainerWhoseRecordsAreStored` in `tests/publish/repair_in_drains_test.cpp`.
 
 **Cost.** A write that is given up may leave a file in a published step's folder, as a crash may. The assembler's later sweep removes it, and the simulation's check of leftover files excuses it as it does a crash.

@@ -6,7 +6,7 @@
 
 **Fix.** The [second holder of a stuck stripe](parity-had-one-copy-in-an-outage.md) rebuilds the record. A drainer passes a stuck stripe on to two helpers, and drops it when both have synced it.
 
-**Test.** `AHolderThatCannotReachTheStoreHandsItsStripeOnAndDrains` in `tests/publish/repair_test.cpp`.
+**Test.** `AHolderThatCannotReachTheStoreHandsItsStripeOnAndDrains` in `tests/publish/`.
 
 **If the second holder could not reach the store either,** the step still waited. Now a holder whose stripe has been broken for 5 s, and which cannot read the store, asks one helper after another whether it can,
 and gives the stripe to the first (`StoreSeeker`). Copying without asking would put it on every helper during an outage. It asks one every 2 s, or every 12 s if mounts hang.

@@ -6,6 +6,6 @@
 
 **Fix.** A round takes no more than the room that is left, and one stripe.
 
-**Test.** `AParityHolderKeepsToItsStagingLimit` in `tests/publish/repair_test.cpp`.
+**Test.** `AParityHolderKeepsToItsStagingLimit` in `tests/publish/repair_room_test.cpp`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Fix.** Partners are kept for each record. The same mistake was in one more place: a holder that found its copy damaged dropped it in silence, and its partner went on counting on it. It now tells its partners.
 
-**Test.** `EachRecordOfAParcelIsRepairedAgain` and `ARecordThatIsDamagedOnOneDiskGetsAnotherCopy` in `tests/publish/repair_test.cpp`.
+**Test.** `EachRecordOfAParcelIsRepairedAgain` and `ARecordThatIsDamagedOnOneDiskGetsAnotherCopy` in `tests/publish/`.
 
 **Cost.** None. Damage is still found only when a record is read.
 

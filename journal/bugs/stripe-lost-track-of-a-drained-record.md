@@ -7,6 +7,6 @@
 **Fix.** `Copier::copy_elsewhere` gives each record's own holders, and the drainer's notice names both. If those move on too, the stripe no longer finds the record. That now
 costs only time, since [a stripe that is stuck is copied](parity-had-one-copy-in-an-outage.md).
 
-**Test.** `AStripeFindsEachRecordThatADrainerHasPassedOn` in `tests/publish/repair_test.cpp`. `HelpersAreLostInTurnWithDrainsBetween` mixes 16 losses and drains for each seed; 1,000 seeds passed, with a store that fails and one that hangs.
+**Test.** `AStripeFindsEachRecordThatADrainerHasPassedOn` in `tests/publish/`. `HelpersAreLostInTurnWithDrainsBetween` mixes 16 losses and drains for each seed; 1,000 seeds passed, with a store that fails and one that hangs.
 
 **Cost.** The notice has changed on the wire.

@@ -1,0 +1,66 @@
+// Holders drain while the store, a partner or their own disk fails.
+#include "publish/outage.hpp"
+
+namespace tp::testing {
+namespace {
+
+using ::testing::IsEmpty;
+
+TEST_P(Outage, AStripeFindsEachRecordThatADrainerHasPassedOn) {
+  HolderPool pool("abcdefghij");
+  std::vector<Slot> slots(6);
+  for (Slot& slot : slots) slot = pool.save_stripe({0, 1}, 2, kLarge);
+  begin(pool);
+  ASSERT_TRUE(pool.drain(1));
+  pool.destroy(0);
+  pool.wait(15s);
+  for (const Slot slot : slots) EXPECT_GE(pool.domains_with(slot).size(), 2);
+}
+
+TEST_P(Outage, RepairsAndDrainsUseAnotherDomain) {
+  HolderPool pool("aaaabbbbcc");
+  const Slot repaired = pool.save(0, 8);
+  const Slot passed_on = pool.save(9, 8);
+  begin(pool);
+  pool.destroy(8);
+  ASSERT_TRUE(pool.drain(9));
+  pool.wait(10s);
+  EXPECT_THAT(pool.domains_with(repaired), ::testing::MatchesRegex("a+b+"));
+  EXPECT_THAT(pool.domains_with(passed_on), ::testing::MatchesRegex("a+b+"));
+}
+
+TEST(Repair, AStuckDiskDoesNotKeepADrainerWhoseRecordsAreStored) {
+  HolderPool pool("abc");
+  pool.save(0, 1);
+  pool.outage.push_back(pool.holders[1].site.stuck_disk.impose());
+  ASSERT_FALSE(pool.drain(1, 1s));
+  pool.flush(0);
+  EXPECT_TRUE(pool.drain(1, 1s));
+}
+
+TEST(Repair, APoolThatStopsRebuildsARecordWhileItsSiblingsGoToTheStore) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    HolderPool pool("abcdefg", seed);
+    pool.save_stripe({0, 1, 2, 3, 4, 5}, 6);
+    pool.outage.push_back(pool.world.files.slow.impose());
+    pool.destroy(0);
+    for (const size_t number : pool.running()) pool.begin_drain(number);
+    ASSERT_TRUE(pool.drain(6));
+    ASSERT_THAT(pool.unstored(), IsEmpty()) << seed;
+  }
+}
+
+TEST(Repair, AHolderThatCannotReachTheStoreHandsItsStripeOnAndDrains) {
+  HolderPool pool("abcde");
+  pool.save_stripe({0, 1}, 2);
+  pool.flush(1);
+  pool.wait(1s);
+  pool.outage.push_back(pool.holders[2].site.no_store.impose());
+  pool.destroy(0);
+  pool.wait(10s);
+  EXPECT_THAT(pool.unstored(), IsEmpty());
+  EXPECT_TRUE(pool.drain(2, 10s));
+}
+
+}  // namespace
+}  // namespace tp::testing
