@@ -1,4 +1,5 @@
 // A folder store whose syncs are late or fail.
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -98,6 +99,18 @@ TEST_F(FolderSync, SoIsOneWhoseWriterHasYetToNoteTheFailure) {
     EXPECT_FALSE(writer->create(key, text("new")));
     EXPECT_EQ(text_at(*other, key), "new");
   }
+}
+
+TEST_F(FolderSync, ExpectedFailureSoIsAPack) {
+  bool was_trusted = false;
+  hook = [&, has_failed = false]() mutable {
+    if (std::exchange(has_failed, true)) return true;
+    const ino_t unsynced = inode_of("m/pack");
+    was_trusted = other->list("m") && other->sync("m") && inode_of("m/pack") == unsynced;
+    return false;
+  };
+  EXPECT_FALSE(writer->put("m/pack", text("new")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_trusted), "was_trusted");
 }
 
 TEST_F(FolderSync, WritingAgainUndoesNoDeletionOrChange) {

@@ -20,8 +20,11 @@ Result<> remove_each(RunFolder& store, const StepName& step, const std::vector<s
 Result<StepVerdict> judge_and_tidy(RunFolder& store, const StepName& step) {
   Result<StepVerdict> verdict = judge_step(store, step.step);
   if (!verdict || !verdict->lets_copies_go()) return verdict;
+  // The assembler's sync of the packs may have come before their writer had noted the failure of its own.
+  const bool has_packs = verdict->kind == StepVerdict::Kind::kWhole;
   return store.sync(layout::manifest_folder(step.run))
       .and_then([&] { return remove_each(store, step, verdict->garbage); })
+      .and_then([&] { return has_packs ? store.sync(layout::step_folder(step.run, step.step)) : Result<>(); })
       .and_then([&] { return std::move(verdict); });
 }
 

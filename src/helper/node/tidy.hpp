@@ -6,7 +6,7 @@
 
 namespace tp {
 
-// If the verdict lets copies go, the step's manifest is then durable, and its garbage is gone.
+// If the verdict lets copies go, the step's manifest and files are then durable, and its garbage is gone.
 Result<StepVerdict> judge_and_tidy(RunFolder& store, const StepName& step);
 // The same, and true if copies may go. False for a run that has left the store.
 Result<bool> tidy_if_published(Store& store, const StepName& step);
