@@ -150,10 +150,11 @@ def test_an_empty_plugin_folder_makes_only_the_first_step_wait(make_pool, tmp_pa
             result = tidepool.results(pool.store)["jet"].wait(step, timeout=60)
             assert "is not installed" in result.analysis["u"]["plugins"]["profile"]["error"]
     # A step waits only if no helper sees it through. One may leave it to another, who publishes it at once.
-    put_off = [set(re.findall(r"step (\d+) of \S+ cannot be published", log.read_text()))
+    put_off = [set(re.findall(r"step (\d+) of \S+ is put off", log.read_text()))
                for log in pool.dir.glob("logs/h*.log")]
     assert len(put_off) == 3 and "0" in set.union(*put_off)
     assert set.intersection(*put_off) <= {"0"}
+    assert not any("cannot be published" in log.read_text() for log in pool.dir.glob("logs/h*.log"))
     # Only the first member tries a step before the helper that has learnt to see it through.
     assert sorted(map(len, put_off))[1] <= 3
     assert np.median(seconds[1:]) < BACKUPS_WAIT_S, f"most steps have waited for a backup's turn: {seconds}"

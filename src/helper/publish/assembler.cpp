@@ -245,6 +245,11 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   }
   const Declaration& described = manifest.whole ? index.described : declaration;
   const Result<> analysed = co_await analyse(step, described, manifest);
+  if (!analysed && analysed.error().code == Code::kUnavailable &&
+      failed_analyses_[step] < kMostAnalysisTries) {
+    co_return Publication{Publication::Kind::kPutOff,
+                          {"its analysis is left to another attempt: " + analysed.error().message, {}}};
+  }
   if (!analysed) co_return fail(analysed.error());
   times.mark(StageTimes::kAnalyses);
   if (manifest.whole) {

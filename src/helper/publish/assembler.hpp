@@ -13,6 +13,7 @@ struct Publication {
     kByThisHelper,
     kByAnother,
     kDroppedOut,  // Of its procession.
+    kPutOff,      // Its analysis was interrupted, and has attempts left.
     kWaiting,     // For records that only silent helpers can have.
     kLostBlocks,  // Until they are sent again.
     kBadTiling,   // For good.

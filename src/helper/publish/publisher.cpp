@@ -221,8 +221,9 @@ void Publisher::note_problem(Result<Publication> publication) {
   StepProblem problem =
       publication ? std::move(publication->problem) : StepProblem{publication.error().message, {}};
   if (problem.message != member_->notes().problem.message) {
-    spdlog::warn("{} of {} cannot be published: {}", run_->declaration.step_name(oldest_),
-                 to_string(member_->run()), problem.message);
+    const bool is_put_off = publication && publication->kind == Publication::Kind::kPutOff;
+    spdlog::warn("{} of {} {}: {}", run_->declaration.step_name(oldest_), to_string(member_->run()),
+                 is_put_off ? "is put off" : "cannot be published", problem.message);
   }
   // A drainer may have been passing the records on, so one look does not prove them lost.
   const bool is_lost = publication && publication->kind == Publication::Kind::kLostBlocks;
