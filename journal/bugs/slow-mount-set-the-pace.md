@@ -17,6 +17,7 @@ that has not been timed for a minute, or was three times as fast. That one also 
 
 Letting a second member race the first was not built: under a store that is slow for all it would do each step's reads and analyses twice.
 The assembler's case of the test fails without this. The step at which the mount turns slow is still late, by 6 s in that test, and a mount that is slow only for reads is not noticed.
+That has no test which must fail: on a busy machine a backup can take a step first, and go on from there.
 
 ## A backlog that had already asked it
 

@@ -1,4 +1,6 @@
 // What readers and helpers make of a store in which one file is lost or emptied.
+#include <gtest/gtest-spi.h>
+
 #include "fixture.hpp"
 #include "helper/node/tidy.hpp"
 #include "results/reader/removal.hpp"
@@ -135,6 +137,14 @@ TEST_F(Damage, NeitherALostPackNorALostMarkIsADeletion) {
   EXPECT_THAT(*run.steps(), ElementsAre(0, 10, 20, 30));
   lose(layout::step_file(id, 2, "all.pack"));
   EXPECT_EQ(code_of(read_whole(run, 20)), Code::kCorrupt);
+}
+
+TEST_F(Damage, ExpectedFailureNorIsALostPackBesideADeletionFromAFullStore) {
+  store->full = true;
+  ASSERT_TRUE(remove_steps(run, 1));
+  ASSERT_THAT(*run.steps(), ElementsAre(10, 20, 30));
+  lose(layout::step_file(id, 1, "all.pack"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code_of(read_whole(run, 10)), Code::kCorrupt), "kCorrupt");
 }
 
 }  // namespace

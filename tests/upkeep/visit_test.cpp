@@ -1,5 +1,6 @@
 // A visit meets a crash, a rival or a user's command at each of its calls to the store in turn.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/store/continuation.hpp"
 #include "common/store/step_digests.hpp"
@@ -182,6 +183,12 @@ TEST(Visit, NoticesARestoreAfterWhichTheRunHasGoneOn) {
   InterruptedStore store = restored_in_place({{2, 0, 0, 8}, true}, {}, 6);
   EXPECT_THAT(catch_up(store), ::testing::HasSubstr("another copy"));
   EXPECT_EQ(sight_of(run_in(store, kJet)).first.size(), 8);
+}
+
+TEST(Visit, ExpectedFailureGivesARestoredRunItsLaterWindows) {
+  InterruptedStore store = restored_in_place({{2}}, {}, 6);
+  const std::string problem = catch_up(store);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(problem, ""), "another copy");
 }
 
 TEST(Visit, LeavesNoGapInWindowsThatWereRestored) {
