@@ -79,3 +79,4 @@ A file left by each process that loads the library would catch those that die af
 - A helper whose monotonic clock stands still, as in a frozen virtual machine, makes a launch seem younger. No clock of that machine need show the pause. Only stamps from two machines would, and that has not been built.
 - A cluster whose job numbers start again can give a step the port of its namesake. For the default range of ports that is one chance in about 28,000.
   The mark now has `SLURM_JOB_START_TIME` too, which ends that where Slurm sets it. Only `Launcher.JobsOfOneNumberAndPortDifferInTheirStart` shows it.
+  Where Slurm does not, `test_two_launches_with_one_job_number_and_port_share_no_step` shows the bug, and is expected to fail.

@@ -9,3 +9,6 @@
 **Test.** `test_one_writers_missing_value_binds_the_others_and_outlasts_the_helpers` and `test_cells_that_were_rounded_without_the_missing_value_are_reported`. `test_data_is_not_rounded_onto_another_writers_missing_value` is expected to fail: its cell is saved before any writer has given the mark.
 
 **Cost.** An optional member of a section, of a sum's field and of a manifest's field. An assembler that takes a run over reads its attributes once. With `as_float32` or an error bound, a job whose writers do not all give the mark now gets an error, even if no cell was near it.
+
+**Why what is left has no fix.** Writer 0 sends -1.00000001 with `as_float32`, and gets SAVED. Only then does writer 1 say that -1 is the mark. Had writer 0 sent -1, a mark, the pool would hold the same bytes: in a trial it took one for a resend of the other.
+One must read as data and the other not. To differ, writer 0 would have to wait for its peers, which no call may, or keep what rounding removes, which is what `as_float32` and a bound are there to drop.

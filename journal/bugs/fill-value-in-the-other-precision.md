@@ -16,3 +16,6 @@ analyses, plug-ins and every reader go on knowing one number. It costs a scan of
 
 **Why a lossless field does not keep the twin.** The manual promises both that such a cell has no data and that readers find those cells by one number, as `_FillValue` and `values == fill` do. One cell cannot equal that number and keep other bits.
 Keeping the bits would silently turn land into values of 1e20 for programs that follow release 0.3.0's manual.
+
+That was tried. With the twin kept, a field of land, 10 and 20 had a mean of 3.3e19 in its statistics and in xarray. Statistics could learn of two numbers, but a user's `values == fill` cannot.
+`test_a_lossless_field_keeps_the_fill_value_s_other_precision` is expected to fail, and cannot pass together with the first test above.

@@ -14,3 +14,4 @@
 The writer now waits for a close for all of its 60 s, and says so if it leaves first. That is the case of 13 s in `test_finish_waits_for_a_slow_close`.
 
 **What is left.** `finish` still returns before the close if publishing stands still, as it does if a slower rank has blocks to send. It may wait for no other rank, so it can never mean that the run is closed. Waiting without limit would hold a job's machines for as long as the store is down, with all its data saved.
+`test_and_for_publishing_that_stands_still` is expected to fail.

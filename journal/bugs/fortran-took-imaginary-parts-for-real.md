@@ -12,3 +12,5 @@
 `test_fortran_puts_the_real_part_of_a_matrix_in_a_component` is expected to fail.
 
 **Still open.** The tester of this fix saw interleaved parts saved after `associate (q => state%z%im)`, its form with `%re`, and `reshape(state%z%im, ...)`. gfortran gets the `associate` with `%re` wrong without Tidepool too.
+So it does with `%im`: in a program with no library, `print *, q` and `print *, reshape(state%z%im, [4])` give 1, 5, 1, 5 for four cells of (1, 5). The module gets those reals as an ordinary array, so it cannot mend or refuse them.
+`test_fortran_puts_imaginary_parts_that_have_an_associate_name` is expected to fail.

@@ -20,3 +20,10 @@ And Ctrl-C was ignored while `system` asked `ompi_info`, which `popen` does now.
 **Limit.** A sender that names both `tidepool run` and its job, and not the rest of the group, reaches the job twice. Linux shows a signal that another process has taken only to a tracer.
 
 **Tests.** `test_a_signal_to_the_process_group_reaches_the_job_once`, `test_so_does_one_that_is_sent_to_the_command_first`, `test_and_one_for_each_process_if_the_job_has_left_the_group` and `test_a_search_for_the_job_s_words_does_not_find_the_command_too`.
+
+**Trials for that limit.** The command must pass on a signal that only it has had, and not one that the job has had too, and its own signal is the same in both cases. So it needs a sign from the job.
+5 ms after a job had handled one, its `/proc/PID/status` differed only in the count of context switches, which any wait raises. Tracing the job does show each signal. But a second tracer was then refused, so no debugger could attach,
+and the job stood still at each signal until its tracer acted. `test_so_does_one_for_only_the_command_and_the_job` is expected to fail.
+
+**A held-up command** could pass on a signal that all had had, if it lost half a second between its look and its clock. It now reads the clock first. That was found by reading, and no test can place the pause.
+The tests that signal each process repeat a trial in which they themselves took over half a second, whatever the job heard.

@@ -6,5 +6,7 @@
 
 **Cause.** A file that is opened for writing begins at step 0.
 
-**Not fixed.** Always appending would double the steps of a job that is run again. Telling the two apart needs each step to record its file's name, and the pool to search those. That has not been tried.
+**An attempt failed.** With `Name` and `Finish=false`, every file was appended. The restart then kept the earlier files, but a job of two files that was run again read as 0, 1, 0, 1, against the manual.
+
+Telling the two apart needs each step to record its file's name, and the pool to search those, since ranks need not see the store. That changes the protocol, and has not been built.
 `test_a_restart_with_a_file_for_each_step_keeps_the_earlier_files` is expected to fail.

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from open_bugs.expecting import expect, open_bug
 from support import whole_steps
 from support.build import BUILD, run_program
 from support.writing import published
@@ -160,6 +161,20 @@ call submit_or_print(step%append("ions", rows))""")
     step = published(simulation.pool, simulation.name, 0)
     assert list(step["ions/aimed"][...]) == [5, 6, 7, 7, 6]
     assert [list(step[f"ions/{name}"][...]) for name in ("id", "re")] == [[5, 6, 7, 7, 6], [1, 2, 3, 3, 2]]
+
+
+@open_bug("gfortran 12 describes the whole complex array as one of reals")
+def test_fortran_puts_imaginary_parts_that_have_an_associate_name(simulation, output_of):
+    refusal = output_of("""
+type wave; complex(8) :: z(4) = (1, 5); end type
+type(wave) :: state
+call begin_step()
+associate (q => state%z%im)
+  call submit_or_print(step%put(tidepool_field("u", [4]), [1], q))
+end associate""")
+    if not refusal:
+        values = list(published(simulation.pool, simulation.name, 0)["u"][...])
+        expect(values == [5] * 4, f"the values are {values}")
 
 
 class Refused(Exception):

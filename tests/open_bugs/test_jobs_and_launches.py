@@ -43,6 +43,17 @@ def test_a_script_that_restarts_its_solver_mixes_no_step(shared_pool):
     expect_no_mixed_step(shared_pool, "restarted")
 
 
+@open_bug("the launches give their ranks the same variables")
+def test_two_launches_with_one_job_number_and_port_share_no_step(shared_pool):
+    def rank(number, value):
+        text = f"start(2); put([0], rank, value={value}); sim.flush(); os._exit(0)"
+        return run(shared_pool, "renumbered", text, SLURM_SRUN_COMM_PORT=40000, **under_srun(number, 2))
+
+    assert rank(0, 1).returncode == 0
+    if rank(1, 2).returncode == 0:  # A refusal mixes nothing.
+        expect_no_mixed_step(shared_pool, "renumbered")
+
+
 UNSENT = {
     "named": "start(3, run='r'); put([0], rank)",
     "stride": "start(run='r'); put([0, 2, 4][rank::2])",

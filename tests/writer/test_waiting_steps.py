@@ -8,6 +8,7 @@ import time
 import pytest
 
 import tidepool
+from open_bugs.expecting import expect, open_bug
 from support.bucket import serve_bucket
 from support.sized_runs import KIB, MIB
 from support.writing import paused, published
@@ -89,3 +90,15 @@ def test_finish_waits_for_a_slow_close(make_pool, connect, monkeypatch, seconds)
         bucket.refuses = lambda key: "/ledgers/" in key and time.monotonic() < until
         sim.finish(0)
         assert any(key.endswith("/closed") for key in list(bucket.objects))
+
+
+@open_bug("it gives up after 10 s without headway")
+def test_and_for_publishing_that_stands_still(make_pool, connect, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        sim = connect(make_pool(3, "--store", bucket.location).file).open("jet", writer=0, writers=1)
+        until = time.monotonic() + 50
+        bucket.refuses = lambda key: "/manifests/" in key and time.monotonic() < until
+        sim.step(0).submit()
+        sim.finish(0)
+        is_closed, until = any(key.endswith("/closed") for key in list(bucket.objects)), 0
+        expect(is_closed, "the run is still open")
