@@ -1,6 +1,7 @@
 """A drainer leaves with status 0, although one of its threads never returns."""
 
 import contextlib
+import errno
 import signal
 import time
 
@@ -56,5 +57,19 @@ def test_the_store_hangs(site, sim):
     site.drain([drainer])
     assert drainer.shim.has_struck()
     site.mend_files()
+    save_block(sim, BLOCKS - 1)
+    assert (published(site, "jet", 0)["f"][:100] == noise((100,))).all()
+
+
+def test_its_partners_have_passed_their_copies_on(site, sim):
+    """No vote names their heirs, who would wait 90 s for more records of the step."""
+    old, hung = site.running(), a_holder(site)
+    site.grow(3)
+    for helper in old:
+        helper.shim.set(Call.NAME, ".pack", error=errno.EIO)
+    hung.shim.set(Call.ANY_FILE, f"{hung.dir}/records", delay_s=600)
+    hung.signal(signal.SIGTERM)
+    site.drain([helper for helper in old if helper is not hung])
+    hung.await_drained()
     save_block(sim, BLOCKS - 1)
     assert (published(site, "jet", 0)["f"][:100] == noise((100,))).all()

@@ -156,6 +156,7 @@ void Repair::note_copies(const RepairJob& job, Errand errand, const Holders& hol
   }
   if (errand == Errand::kPassOn) {
     node_.count("record_passed_to_peers", records.size());
+    have_written(job.step, records, holders.front());
     return holdings_.give_up(job.step, records, holders);
   }
   node_.count(errand == Errand::kSpread ? "record_spread" : "record_repaired", records.size());
@@ -178,6 +179,16 @@ void Repair::note_copies(const RepairJob& job, Errand errand, const Holders& hol
     notice.records = std::move(versions);
     node_.rpc.tell(node_.peers.link(address), notice);
   }
+}
+
+// No vote names an heir, so an assembler does not ask it, and it would wait for more records of the step.
+void Repair::have_written(const StepName& step, std::span<const HeldRef> records, Incarnation heir) {
+  const HelperEntry* helper = node_.directory.helper(heir);
+  if (helper == nullptr) return;
+  std::set<Slot> slots;
+  for (const HeldRef& held : records) slots.insert(held->version.key.slot);
+  node_.rpc.tell(node_.peers.link(helper->identity.address),
+                 Flush{step, {slots.begin(), slots.end()}, helper->identity.id, Need::kComplete});
 }
 
 Task<bool> Repair::copy_stripe(StripeRef stripe) {

@@ -46,6 +46,7 @@ class Repair {
   Task<bool> copy_stripe(StripeRef stripe);
   void note_copies(const RepairJob& job, Errand errand, const Holders& holders,
                    const std::vector<HeldRef>& records);
+  void have_written(const StepName& step, std::span<const HeldRef> records, Incarnation heir);
 
   Node& node_;
   Holdings& holdings_;
