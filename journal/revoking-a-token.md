@@ -26,4 +26,4 @@ A helper's store counts as down until it has listed the revoked tokens, and no r
 
 ## Left open
 
-A running helper that is cut off from the operator, from etcd and from the helpers that relay etcd takes the token until one of them reaches it.
+A running helper that is cut off from the operator, from etcd and from the helpers that relay etcd takes the token until one of them reaches it, or it [looks in the store](bugs/revocation-stayed-in-the-store.md). It [deletes and shares nothing](bugs/revoked-token-deleted-results.md) for it.

@@ -120,12 +120,33 @@ def test_a_helper_that_missed_it_hears_through_a_restored_etcd(cluster):
     await_refusals(cluster, token)
 
 
-def test_a_pool_that_the_operator_cannot_reach_finds_it_in_the_store(cluster):
-    token = cluster.token("ann")
-    save(open_run(token), 0)
+def revoke_unheard(cluster, user):
+    """Only the store is told."""
     cluster.etcd.kill()
     with socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))
         cut_off = with_one_seed(cluster.file, closed.getsockname()[1])
-        assert "ended on 0 helpers" in run_tidepool("revoke", cut_off, "ann").stdout
+        assert "ended on 0 helpers" in run_tidepool("revoke", cut_off, user).stdout
+
+
+def test_a_pool_that_the_operator_cannot_reach_finds_it_in_the_store(cluster):
+    token = cluster.token("ann")
+    save(open_run(token), 0)
+    revoke_unheard(cluster, "ann")
     await_refusals(cluster, token)
+
+
+@pytest.mark.parametrize("order", [["rm", "jet", "--before", 1], ["share", "--add", "everyone"]],
+                         ids=["rm", "share"])
+def test_a_helper_that_has_not_heard_of_it_changes_no_results_for_the_token(cluster, order):
+    token, other = cluster.token("ann"), cluster.token("bo")
+    for file, name in (token, "jet"), (other, "wake"):
+        run = open_run(file, name)
+        for step in 0, 1:
+            save(run, step)
+        assert_published(cluster.store, [0, 1], name)
+    revoke_unheard(cluster, "ann")
+    assert "has been revoked" in run_tidepool(order[0], token, *order[1:], check=False).stderr
+    assert_published(cluster.store, [0, 1])
+    run_tidepool("rm", other, "wake", "--before", 1)
+    assert_published(cluster.store, [1], "wake")

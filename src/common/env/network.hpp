@@ -14,7 +14,8 @@ using LinkId = uint64_t;  // Never 0, and never reused.
 
 // Whose key opened a link. The pool's key makes a helper or operator; a token makes one user.
 struct Principal {
-  std::string user;  // Empty for the pool's key.
+  std::string user;   // Empty for the pool's key.
+  std::string token;  // Its id, if the user's own link has proved it.
 
   [[nodiscard]] bool is_pool() const { return user.empty(); }
 };

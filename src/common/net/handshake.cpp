@@ -17,12 +17,12 @@ std::string text_of(const Key& key) { return {key.begin(), key.end()}; }
 
 std::string text_of(uint32_t serial) { return {reinterpret_cast<const char*>(&serial), sizeof serial}; }
 
+}  // namespace
+
 tl::unexpected<Error> revoked_error(const std::string& user) {
   return fail(Code::kRevoked,
               "this token of user \"{}\" has been revoked. The pool's operator can issue a new one", user);
 }
-
-}  // namespace
 
 Handshake::Handshake(bool accepts, const Key& key, const Key& nonce)
     : accepts_(accepts), key_(key), nonce_(nonce), wanted_(kConnectorMagic.size() + 1) {}

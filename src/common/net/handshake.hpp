@@ -10,6 +10,8 @@ namespace tp::net {
 
 constexpr size_t kMaxUserNameBytes = 255;
 
+tl::unexpected<Error> revoked_error(const std::string& user);
+
 class Handshake {
  public:
   // `nonce` must be random and never used again.
@@ -27,7 +29,7 @@ class Handshake {
   // The peer's wire version, once it is known to be another than this program's.
   [[nodiscard]] std::optional<uint8_t> other_version() const { return other_version_; }
   // Whose key it was. Only once done.
-  [[nodiscard]] Principal principal() const { return {user_}; }
+  [[nodiscard]] Principal principal() const { return {user_, token_}; }
   // Of an acceptor: the id of the token that the peer has named so far, or empty.
   [[nodiscard]] const std::string& token() const { return token_; }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/net/handshake.hpp"
+#include "common/store/marks.hpp"
 #include "common/store/owners.hpp"
 #include "helper/daemon/expiry_order.hpp"
 #include "helper/daemon/share_order.hpp"
@@ -9,6 +11,17 @@
 #include "results/reader/removal_order.hpp"
 
 namespace tp {
+namespace {
+
+// A helper that is cut off hears of a revocation late, and what these orders do cannot be undone.
+Result<> check_token(Store& store, const Principal& who) {
+  if (who.is_pool()) return {};
+  return read_marks(store, kRevokedTokens).and_then([&](const TokenIds& revoked) {
+    return revoked.contains(who.token) ? net::revoked_error(who.user) : Result<>();
+  });
+}
+
+}  // namespace
 
 OwnerDesk::OwnerDesk(Node& node) : node_(node) {
   node_.rpc.serve<SeeRun>(Access::kAnyKey, [this](SeeRun request, const Caller& caller) {
@@ -82,7 +95,9 @@ Task<> OwnerDesk::work_in_turn(Work work, Caller caller) {
       co_return caller.refuse({Code::kUnavailable, "the helper is busy with other commands of this user"});
     co_await sleep(node_.loop, 20ms);
   }
-  const auto in_store = [&store = job.store(), work] { return work(store); };
+  const auto in_store = [&store = job.store(), work, who = caller.principal()] {
+    return check_token(store, who).and_then([&] { return work(store); });
+  };
   const auto report = co_await job.run(in_store);
   served_.erase(user);
   caller.reply(report);

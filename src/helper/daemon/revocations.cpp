@@ -64,11 +64,12 @@ Task<> Revocations::answer(RevokeTokens request, Caller caller) {
 Task<> Revocations::learn_from_store() {
   constexpr uint64_t kMostSecondsPerHelper = 10;
   constexpr uint64_t kMostSeconds = 300;
+  constexpr uint64_t kMostPercent = 85;  // Of those limits, which the look itself must keep too.
   while (!store_.revoked()) co_await sleep(node_.loop, 20ms);
   learn(*store_.revoked());
   const auto read = [](Store& store) { return read_marks(store, kRevokedTokens); };
   for (;;) {
-    const uint64_t percent = 1 + node_.loop.random() % 100;
+    const uint64_t percent = 1 + node_.loop.random() % kMostPercent;
     const auto due = [&] {
       return std::min(kMostSeconds, kMostSecondsPerHelper * node_.directory.helpers().size()) * percent / 100;
     };
