@@ -1,17 +1,21 @@
 """A killed pool starts on disks that are full, or fail to read."""
 
 import contextlib
+import errno
 import os
 import signal
-import subprocess
+from unittest import mock
 
 import pytest
 
+import tidepool
+from faults.rig.shim import Call, Shim
 from faults.test_space import fill, small_disk
-from support.build import TIDEPOOL
 from support.cluster import SEEDS, Cluster
 from support.processes import wait_until
-from support.small_run import assert_published, open_run, save
+from support.small_run import EDGE, assert_published, field_at, open_run, save
+
+STEPS = list(range(8))
 
 
 @pytest.fixture
@@ -35,46 +39,54 @@ def test_a_killed_pool_goes_on_although_a_members_disk_is_full(disk):
             assert_published(cluster.store, list(range(step + 1)))
 
 
-def start_with_read_errors(cluster, name, journal="votes"):
-    """The sixth page of that journal fails to read, once."""
-    first = 3 if journal == "votes" else 1  # Votes are first searched for an earlier release's.
-    errors = f"inject=pread64:error=EIO:when={first}..{first + 6}+6"
-    only = [word for file in (cluster.dir / name / journal).glob("*.seg") for word in ("-P", file)]
-    with open(cluster.dir / f"{name}.log", "a") as log:
-        cluster.processes[name] = subprocess.Popen(
-            ["strace", "-D", "-o", os.devnull, *only, "-e", errors, TIDEPOOL,
-             "helper", cluster.file, "--dir", cluster.dir / name, "--domain", name, "--id", name,
-             "--listen", f"127.0.0.1:{cluster.ports[name]}"], stderr=log)
+@pytest.fixture
+def cluster(tmp_path):
+    """With no helper yet."""
+    with contextlib.closing(Cluster(tmp_path / "site")) as cluster:
+        yield cluster
+
+
+def kill_with_open_steps(cluster, names):
+    """Each step has one block. Gives the run."""
+    cluster.start(*names)
+    run = open_run(cluster.file, run="r")
+    for step in STEPS:
+        save(run, step, [0])
+    cluster.kill()
+    return run
+
+
+def start_with_a_bad_page(cluster, name, journal):
+    """The sixth page of that journal fails to read, until the shim that this gives is cleared."""
+    shim = Shim(cluster.dir / f"{name}.rule")
+    shim.set(Call.SIXTH_PAGE_READ, f"/{name}/{journal}/", error=errno.EIO)
+    log = cluster.dir / f"{name}.log"
+    log.unlink()
+    with mock.patch.dict(os.environ, shim.variables):
+        cluster.spawn(name)
     wait_until(lambda: cluster.serves(name))
-    assert "cannot read 1 pages" in (cluster.dir / f"{name}.log").read_text()
+    assert "cannot read 1 pages" in log.read_text()
+    return shim
 
 
-def test_a_ledger_waits_for_votes_that_could_not_be_read(tmp_path):
-    steps = list(range(8))
-    with contextlib.closing(Cluster(tmp_path / "site")) as cluster:
-        cluster.start(*SEEDS)
-        run = open_run(cluster.file, run="r")
-        for step in steps:
-            save(run, step, [0])
-        cluster.kill()
-        for name in SEEDS:
-            start_with_read_errors(cluster, name)
-        for step in steps:
-            save(run, step, [1, 2, 3])
-        assert_published(cluster.store, steps)
+def test_a_ledger_waits_for_votes_that_could_not_be_read(cluster):
+    run = kill_with_open_steps(cluster, SEEDS)
+    disks = [start_with_a_bad_page(cluster, name, "votes") for name in SEEDS]
+    block = (0, "rho", 1, (EDGE, 0, 0), field_at(0)[EDGE:2 * EDGE])
+    assert [run.send(*block) for _ in range(3)] == [tidepool.Outcome.BUSY] * 3
+    for disk in disks[1:]:
+        disk.clear()
+    for step in STEPS:
+        save(run, step, [1, 2, 3])
+    assert_published(cluster.store, STEPS)
 
 
-def test_a_folder_with_records_that_could_not_be_read_is_not_given_up(tmp_path):
-    steps = list(range(8))
-    with contextlib.closing(Cluster(tmp_path / "site")) as cluster:
-        cluster.start("s1", "s2")
-        run = open_run(cluster.file, run="r")
-        for step in steps:
-            save(run, step, [0])
-        cluster.kill()
-        start_with_read_errors(cluster, "s1", "records")
-        cluster.start("s2", "s3", "n1")
-        cluster.signal(signal.SIGTERM, "s1")
-        assert cluster.processes["s1"].wait(60) != 0 or "reads again" in (cluster.dir / "s1.log").read_text()
-        cluster.start("s1")
-        cluster.drain("s1")
+def test_a_folder_with_records_that_could_not_be_read_is_not_given_up(cluster):
+    kill_with_open_steps(cluster, ["s1", "s2"])
+    start_with_a_bad_page(cluster, "s1", "records")
+    cluster.start("s2", "s3", "n1")
+    cluster.signal(signal.SIGTERM, "s1")
+    assert cluster.processes["s1"].wait(60) != 0
+    assert "Keep the folder" in (cluster.dir / "s1.log").read_text()
+    cluster.start("s1")
+    cluster.drain("s1")

@@ -17,8 +17,9 @@
 #include <unistd.h>
 
 enum { kOpen = 1, kRead = 2, kWrite = 4, kSync = 8, kName = 16, kSend = 32, kDirectRead = 64, kStat = 128 };
-enum { kRequest = 256 };
+enum { kRequest = 256, kSixthPageRead = 512 };
 enum { kPathBytes = 1024, kHeaderBytes = 32, kTypeOffset = 24 };
+enum { kPageBytes = 4096, kSixthPage = 5 * kPageBytes };
 
 struct Rule {
   atomic_int calls;  // The kinds of call that it applies to. Set last.
@@ -94,6 +95,8 @@ int stat(const char* name, struct stat* status) {
 }
 
 ssize_t pread(int file, void* bytes, size_t size, off_t at) {
+  const int has_page = at < kSixthPage + kPageBytes && at + (off_t)size > kSixthPage;
+  if (has_page && fails_at(kSixthPageRead, file, "")) return -1;
   const int is_direct = watches(kDirectRead) && (fcntl(file, F_GETFL) & O_DIRECT) != 0;
   return fails_at(is_direct ? kDirectRead : kRead, file, "") ? -1 : REAL(pread)(file, bytes, size, at);
 }

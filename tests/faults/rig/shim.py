@@ -21,6 +21,7 @@ class Call(enum.IntFlag):
     DIRECT_READ = 64  # Only those reads that go past the cache.
     STAT = 128
     REQUEST = 256  # Sending one. The text is its type, as in "<36>".
+    SIXTH_PAGE_READ = 512  # Only those reads that cover that page of a file, as at a bad sector.
     ANY_FILE = OPEN | READ | WRITE | SYNC | NAME
 
 
