@@ -41,8 +41,8 @@ A model that wrote none of them read the changes to existing checks, promises an
 | Change | Verdict |
 |---|---|
 | Tombstones | **Weaker.** The operator now also removes the entry of a helper that drained while etcd was only slow or gave errors. No seed or reason is recorded |
-| Helpers under a limit on memory | **Weaker.** The burst that showed the bug had 10 MiB to spare. Now one block has 10 MiB, and a burst has 100 |
-| Journals that cannot be read | **Weaker** than when first written. The read error passes, so nothing requires BUSY while it lasts, and a drain may succeed if the log says that it has passed |
+| Helpers under a limit on memory | **Weaker.** The burst that showed the bug had 10 MiB to spare. Then one block had 10 MiB, and a burst 100. **Since restored:** that burst is back, under either limit, and must also get through once there is memory |
+| Journals that cannot be read | **Weaker** than when first written. The read error passed, so nothing required BUSY, and a drain could succeed. **Since restored:** the error lasts until the test has seen three BUSY answers, or the drain's failure |
 | Seed 98 of `--long-queue` | It must now pass, but only because the seeds were drawn anew. **The open bug has no test** |
 | Fortran's series into `state%psi%re` | **Weaker.** It has three dimensions, since two are refused again. The manual says so, but the README does not, and no test is expected to fail for it |
 | Heavy bursts run one at a time | As strict in load, faults and limits. They no longer meet other tests' load, which was never part of the case. Release 0.3.0 was no faster, but why CI's disk was slow is not known |

@@ -6,6 +6,7 @@ This is not fixed, and no fix has been tried.
 
 **How it shows.** In a pool of three with an open run, one helper's disk is read-only or its syncs hang. Another gets SIGTERM, and after 70 s still logs that it has ledgers to hand over.
 
-**Cause,** not traced. Two helpers seem to stay, which is enough for a ledger, so it is probably not parked. But only one of them can sync its copy.
+**Cause,** by reading. A drainer parks its ledgers only if too few helpers are active, and `has_a_quorum` counts the one whose disk fails. So it keeps trying to hand over to two helpers, of which only one can sync its copy.
+A fix needs the drainer to know which helpers are unfit, and their entries do not say.
 
 **Test.** `test_a_pool_of_three_drains_beside_a_disk_that_takes_no_writes` is expected to fail.

@@ -18,4 +18,5 @@ The first figures were three times the bytes and 256 MiB. The tester of the fix 
 **Test.** `tests/faults/test_memory_limit.py`.
 
 **Cost.** Two `getrlimit` calls for a piece, and under a limit a mapping that is undone at once. A helper with under 56 MiB to spare takes no block of 8 MiB.
-One with under 80 MiB starts no further thread, so a hung plug-in or call to the store then holds up others.
+One with under 80 MiB starts no further thread, so a hung plug-in or call to the store then holds up others. With 70 MiB to spare and a plug-in that hung in twelve runs, another run's step was not published in 5 s; with 700 MiB it was (one run each).
+That has no test, since a helper with a little less memory takes no block, and one with a little more does not show it.
