@@ -8,6 +8,6 @@ pictures then wait 20 s or more.
 **Cause.** By reading: the boxes are not refused as an overlap, and `common/analysis/recount.cpp` compares each with every other. A late
 share is given to more helpers, and shares take turns only between reads.
 
-**Fix.** A box that is only a shared layer owns no cell, so the check for overlaps did not see it. It now also refuses a step in which a box's first node lies in over 64 boxes. A mesh has at most 27 there.
+**Fix.** A box that is only a shared layer owns no cell, so the check for overlaps did not see it. It now also refuses a step in which a box's first node lies in over 64 [different](ranks-without-cells-were-an-overlap.md) boxes. A mesh has at most 27 there.
 
 **Test.** `test_a_heap_of_nodal_boxes_without_cells_is_refused_as_an_overlap` in `tests/analysis/test_other_users.py`.

@@ -64,14 +64,24 @@ def test_a_wide_step_s_hung_plugin_holds_up_no_other_wide_step(make_pool, tmp_pa
         client.close(timeout=0)
 
 
-@pytest.mark.parametrize("grows", [0, 1], ids=["nodes", "edges"])
-def test_a_heap_of_nodal_boxes_without_cells_is_refused_as_an_overlap(make_pool, connect, grows):
+def test_any_number_of_ranks_without_a_cell_may_give_one_node(make_pool, connect):
+    pool, cells, ranks = make_pool(), 3, 600
+    with connect(pool.file).open("profile", writer=0, writers=1).step(0) as step:
+        for rank in range(ranks):
+            low, high = rank * cells // ranks, (rank + 1) * cells // ranks
+            step.put("u", np.arange(low, high + 1.0), (low,), (cells + 1,), nodal=True, holes=True)
+    step = published(pool, "profile", 0)
+    assert list(step["u"][...]) == [0, 1, 2, 3]
+    assert (step.analysis["u"]["count"], step.analysis["u"]["mean"]) == (4, 1.5)
+
+
+def test_a_heap_of_nodal_boxes_without_cells_is_refused_as_an_overlap(make_pool, connect):
     pool = make_pool()
     sim = connect(pool.file).open("probes", writer=0, writers=1)
     for number, boxes in enumerate([64, 65]):
         with sim.step(number) as step:
             for box in range(boxes):
-                step.put("u", np.ones((1, 1 + grows * box), "f4"), (3, 3), (99, 99), nodal=True, holes=True)
+                step.put("u", np.ones((1, 1 + box), "f4"), (3, 3), (99, 99), nodal=True, holes=True)
     with pytest.raises(tidepool.Error, match="65 boxes overlap"):
         sim.finish(1, 30)
     published(pool, "probes", 0)

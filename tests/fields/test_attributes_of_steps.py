@@ -49,6 +49,17 @@ def test_a_missing_value_bears_on_its_own_step_and_on_later_ones(shared_pool, si
         assert list(step["near"][...] == -1) == [True, False]
 
 
+def test_a_lossless_field_may_get_its_missing_value_with_a_later_put(shared_pool, sim):
+    twin = np.array([np.float32(1e20), 1], "float64")
+    for number in 0, 1:
+        with sim.step(number) as step:
+            step.put("u", twin, level=1)
+            step.put("u", twin, attributes={"missing_value": 1e20})
+        field = published(shared_pool, sim.name, number)["u"]
+        assert field.attributes == {"missing_value": 1e20}
+        assert list(field[...]) == list(field.level(1)[...]) == [1e20, 1]
+
+
 @pytest.mark.parametrize("level", [0, 1])
 @pytest.mark.parametrize("name", ["scale_factor", "add_offset", "missing_value", "remark"])
 def test_two_puts_of_a_field_cannot_give_an_attribute_two_values(sim, name, level):

@@ -16,7 +16,7 @@ BoxTree boxes_by_precedence(const AnalysisShare& share) {
   };
   for (const StoredBlock& block : share.blocks) add(block.box);
   std::ranges::for_each(share.later_boxes, add);
-  return BoxTree(std::move(items));
+  return BoxTree::without_repeats(std::move(items));
 }
 
 // A decoded value may lie a little outside the range of the raw ones, and no figure should.

@@ -53,6 +53,14 @@ BoxTree::BoxTree(std::vector<Item> items) : items_(std::move(items)) {
   if (!items_.empty()) build(0, items_);
 }
 
+BoxTree BoxTree::without_repeats(std::vector<Item> items) {
+  std::ranges::sort(items, std::greater(), [](const Item& item) {
+    return std::tuple(item.box.first(), item.box.lengths(), item.id);
+  });
+  items.erase(std::ranges::unique(items, {}, &Item::box).begin(), items.end());
+  return BoxTree(std::move(items));
+}
+
 const BoxTree::Item* BoxTree::find_overlap(const Item& item) const {
   return search(0, items_, item.box, [&](const Item& other) { return other.id != item.id; });
 }

@@ -16,6 +16,8 @@ class BoxTree {
   };
 
   explicit BoxTree(std::vector<Item> items);
+  // Of items with equal boxes, it has only that with the highest id.
+  static BoxTree without_repeats(std::vector<Item> items);
 
   // In the tree's order, in which neighbours are close together.
   [[nodiscard]] const std::vector<Item>& items() const { return items_; }

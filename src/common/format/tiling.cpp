@@ -128,14 +128,14 @@ FieldFault find_hole(const Tiles& tiles, const std::vector<Item>& disjoint) {
 }
 
 // A box that is only a layer of shared nodes owns no cell, and so overlaps nothing. In a mesh, at most 27
-// boxes, faces, edges and corners have one node.
+// different boxes, faces, edges and corners have one node, though any number of ranks may repeat one of them.
 FieldFault find_heap(const Tiles& tiles) {
   constexpr size_t kMostAtANode = 64;
   std::vector<Item> items;
   for (uint32_t id = 0; id < tiles.blocks.size(); ++id) {
     if (tiles.blocks[id].box.cells() > 0) items.push_back({tiles.blocks[id].box, id});
   }
-  const BoxTree tree(std::move(items));
+  const BoxTree tree = BoxTree::without_repeats(std::move(items));
   Point one;
   one.fill(1);
   for (const Item& item : tree.items()) {
@@ -143,8 +143,9 @@ FieldFault find_heap(const Tiles& tiles) {
     if (!tree.meets_more_than(node, kMostAtANode)) continue;
     std::vector<uint32_t> ids;
     tree.for_each_meeting(node, [&](const Item& other) { ids.push_back(other.id); });
-    std::string message = fmt::format("{}: {} boxes overlap at {}, and at most {} may share a node",
-                                      tiles.subject, ids.size(), box_text(tiles.field, node), kMostAtANode);
+    std::string message =
+        fmt::format("{}: {} boxes overlap at {}, and at most {} different ones may share a node",
+                    tiles.subject, ids.size(), box_text(tiles.field, node), kMostAtANode);
     return TilingFault{std::move(message), tiles.numbers_of(std::move(ids))};
   }
   return std::nullopt;
