@@ -165,7 +165,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Where the main job's time goes](speed.md)
 - [What the fixes for lost data and wrong answers cost](cost-of-the-fixes.md)
 - [Three versions on one machine](one-machine-figures.md)
-- [What the fixes after release 0.3.0 cost](cost-of-the-fixes.md)
+- [What the fixes after release 0.3.0 cost](cost-of-the-fixes-after-0-3.md)
 - [Swings on one machine](scale-one-machine.md)
 - [The final design on many machines](scale-runs.md)
 - [Runs on several machines](several-machines.md)
