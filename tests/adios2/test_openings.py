@@ -271,6 +271,28 @@ with adios2.Stream(adios.declare_io("output"), "killed.bp", "w", MPI.COMM_WORLD)
     assert [values.tolist() for values in values_in(site, "killed", 0)] == [[9, 9]]
 
 
+@pytest.mark.parametrize("name, jobs, values", [
+    ("superseded", [(1, "w", {"Finish": "false"}), (2, "a", {}), (1, "a", {})], [0, 1, 10, 11, 20, 21]),
+    ("rewound", [(1, "w", {"Finish": "false"}), (1, "a", {"AppendAfterSteps": 1})], [0, 10, 11]),
+    ("rewritten", [(1, "w", {"Finish": "false"}), (1, "w", {})], [10, 11]),
+    ("begun-anew", [(2, "w", {}), (2, "a", {"Finish": "false"}), (2, "w", {})], [20, 21])])
+def test_a_job_passes_over_an_open_run_that_cannot_take_its_steps(site, name, jobs, values):
+    """`Finish=false` leaves a run as a kill does."""
+    for job, (ranks, mode, parameters) in enumerate(jobs):
+        site.use_pool(Run="case", **parameters)
+        site.python(f"""
+from mpi4py import MPI
+world = MPI.COMM_WORLD
+adios = adios2.Adios("adios2.xml", world)
+with adios2.Stream(adios.declare_io("output"), "{name}.bp", "{mode}", world) as file:
+    for number in 0, 1:
+        file.begin_step()
+        file.write("n", np.array([{10 * job} + number]), [world.size], [world.rank], [1])
+        file.end_step()""", ranks=ranks)
+    timeline = tidepool.results(site.pool.store).timeline(name)
+    assert [timeline[number]["n"][0] for number in timeline.steps()] == values
+
+
 @open_bug("a run that was left open on purpose looks the same")
 def test_also_if_its_runs_are_left_open(site):
     steps = steps_after_kills(site, "left", 2, Finish="false")

@@ -93,13 +93,15 @@ tidepool_status tidepool_engine_step_after(tidepool_sim* sim, const char* run, d
   });
 }
 
-tidepool_status tidepool_engine_leave_if_superseded(tidepool_sim* sim) {
+tidepool_status tidepool_engine_leave_if_superseded(tidepool_sim* sim, bool is_about_to_be) {
   return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) -> tp::Result<> {
     if (!writer.has_ended_steps(sim->run)) return {};
     const tp::RunId& id = sim->run.declaration.id;
-    const auto ends = tp::capi::list_ends(writer, {id.name, id.run}, writer.open_timeout());
-    if (!ends) return tp::fail(ends.error());
-    if (ends->empty() || ends->back().id.run == id.run) return {};
+    if (!is_about_to_be) {
+      const auto ends = tp::capi::list_ends(writer, {id.name, id.run}, writer.open_timeout());
+      if (!ends) return tp::fail(ends.error());
+      if (ends->empty() || ends->back().id.run == id.run) return {};
+    }
     writer.disown(sim->run);
     return tp::fail(tp::Code::kClosed, "a later run has superseded {}", to_string(id));
   });
