@@ -221,6 +221,46 @@ sim.finish(5)"""))
     assert [published(shared_pool, "turns", number)["u"][...].max() for number in range(6)] == list(range(6))
 
 
+@pytest.mark.parametrize("resent, small", [([3], []), ([2], []), ([1, 3], [4])])
+def test_and_behind_steps_of_the_other_that_it_sends_again(shared_pool, connection, resent, small):
+    name = f"resent-{resent[0]}"
+    early, values = connection.open(name, writer=0, writers=1), noise(SEVERAL_PARTS)
+    write(early, 0, 0 * ONES)
+    with tidepool.connect(shared_pool.file) as other:
+        sim = other.open(name, writer=0, writers=1)
+        for number in 1, 2, 3:
+            write(sim, number, number * ONES)
+    with paused(shared_pool):
+        for number in *resent, *small:
+            with early.step(number) as step:
+                step.put("u", number * ONES)
+        with early.step(5) as step:
+            step.put("u", values)
+    early.finish(5)
+    assert_array_equal(published(shared_pool, name, 5)["u"][...], values)
+    assert tidepool.results(shared_pool.store)[name].steps() == [0, 1, 2, 3, *small, 5]
+
+
+@pytest.mark.parametrize("wrong", [15, 20], ids=["between", "other-values"])
+def test_a_wrong_resend_does_not_take_the_next_step_with_it(shared_pool, connection, wrong):
+    name = f"wrong-{wrong}"
+    early = connection.open(name, writer=0, writers=1)
+    with tidepool.connect(shared_pool.file) as other:
+        sim = other.open(name, writer=0, writers=1)
+        for number in 10, 20:
+            write(sim, number, ONES)
+    with paused(shared_pool):
+        for number in wrong, 30:
+            with early.step(number) as step:
+                step.put("u", number * ONES)
+    with pytest.raises(tidepool.Conflict, match=rf"1 put.*\(step {wrong} of writer 0\)"):
+        early.flush()
+    write(early, 40, ONES)
+    published(shared_pool, name, 40)
+    series = tidepool.results(shared_pool.store)[name].series("u", 0)
+    assert (list(series.steps), list(series.values)) == ([10, 20, 30, 40], [1, 1, 30, 1])
+
+
 @pytest.mark.xfail(strict=True, raises=tidepool.Conflict, reason="its saved parts have the place in them")
 def test_also_if_another_program_has_overtaken_it(shared_pool, connection):
     early = connection.open("programs", "r", writer=0, writers=1)

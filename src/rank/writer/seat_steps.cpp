@@ -27,6 +27,7 @@ void SeatSteps::learn(const SeatPlace& place) {
     return item.second->state == AttemptState::kQueued && item.second->number > place.last;
   };
   if (place.next <= next_ || std::ranges::any_of(unsaved_, is_new)) return;
+  for (const auto& [serial, attempt] : unsaved_) attempt->is_passed = true;
   next_ = place.next;
   last_ = place.last;
 }
@@ -35,6 +36,16 @@ bool SeatSteps::catch_up(const SeatPlace& place) {
   const auto first = std::ranges::find_if(
       unsaved_, [](const auto& item) { return !item.second->is_settled() && !item.second->is_resend; });
   return first != unsaved_.end() && first->second->number > place.last && move_on(*first->second, place);
+}
+
+bool SeatSteps::pass_resends(const SeatPlace& place) {
+  if (is_overtaken_ || place.next <= next_ || last_ > place.last) return false;
+  const auto is_presumed_new = [](const auto& item) {
+    return item.second->state == AttemptState::kQueued && !item.second->is_resend;
+  };
+  if (std::ranges::none_of(unsaved_, is_presumed_new)) return false;
+  learn(place);
+  return next_ == place.next;
 }
 
 std::optional<StepIndex> SeatSteps::recall(int64_t number) const {
@@ -211,7 +222,8 @@ void SeatSteps::save(const AttemptRef& attempt, const SendReport& report) {
 
 // A seat's steps have no gaps, so those that were to follow a new one fail with it.
 void SeatSteps::give_up(const AttemptRef& attempt, const Error& why) {
-  const bool was_counted = attempt->state == AttemptState::kQueued && !attempt->is_resend;
+  const bool was_counted =
+      attempt->state == AttemptState::kQueued && !attempt->is_resend && !attempt->is_passed;
   is_overtaken_ |= why.code == Code::kConflict && !attempt->is_resend;
   drop(*attempt, why);
   if (!was_counted) return;

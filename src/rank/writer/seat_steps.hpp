@@ -25,6 +25,7 @@ struct StepAttempt {
   bool is_resend = false;
   std::optional<int64_t> number_before;
   bool is_pinned = false;  // To its index, by a static field or by a part that has left.
+  bool is_passed = false;  // The seat is known to be past its number, so later steps do not rest on it.
 
   State state = State::kOpen;
   Error failure;
@@ -69,6 +70,9 @@ class SeatSteps {
   void learn(const SeatPlace& place);
   // Moves the new steps that are not saved to behind that place. False if they need not move, or cannot.
   bool catch_up(const SeatPlace& place);
+  // Learns it if a step that waits was taken for a new one, though it is not past that place. Steps that were
+  // counted from it could not move. False if nothing has changed.
+  bool pass_resends(const SeatPlace& place);
 
   // The step is published without something that its writers disagree on.
   void note_dispute(StepIndex step) { sent_.forget(step); }

@@ -97,6 +97,12 @@ Result<uint64_t> Writer::begin_step(Seated seat, int64_t number, const StepLabel
   if (const Result<> checked = check_label(number, label); !checked) return fail(checked.error());
   const Instant deadline = now() + timeout;
   Lock lock(mutex_);
+  const std::optional<SeatPlace> posted =
+      posted_place(key_of_seat(path_.native(), seat.run->declaration.id, seat.steps->seat()));
+  if (posted && number > posted->last && seat.steps->pass_resends(*posted)) {
+    connection_.note_place(seat.run->handle, seat.steps->seat(), *posted);
+    seat.run->watch.note_number(posted->next - 1, posted->last);
+  }
   std::optional<StepIndex> found;
   if (seat.steps->must_look_up(number)) {
     const Result<SeatPlace> place = find_step(*seat.run, seat.steps->seat(), number, deadline, lock);

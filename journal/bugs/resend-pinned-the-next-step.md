@@ -1,0 +1,15 @@
+# A resend of a worker's step gave the next a false conflict
+
+**Found by** a tester of the fixes.
+
+**How it showed.** A forked worker wrote steps 1 and 2. Its parent sent 2 again, and before that was answered, a new step of several parts. That one got "has already ended step 1 in the place of step 3".
+
+**Cause.** The parent took its resend for a new step, and counted on from it. [Catching up](../writing-whole-steps.md#a-connection-that-another-has-overtaken) looks only at the first unsaved step, which had nowhere to move.
+
+**Fix.** A new step that begins behind such a resend takes its place from what the worker has posted. It no longer rests on the resend, so it does not fail if that does.
+
+**Tests.** `test_and_behind_steps_of_the_other_that_it_sends_again` and `test_a_wrong_resend_does_not_take_the_next_step_with_it`.
+
+Of 80 seeded runs in which two connections took turns, with resends and large steps, 38 failed before and none after.
+
+**Cost.** One look at shared memory for each step.
