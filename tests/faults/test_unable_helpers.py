@@ -2,7 +2,9 @@
 
 import errno
 import itertools
+import resource
 import signal
+import time
 
 import numpy as np
 import pytest
@@ -67,7 +69,16 @@ def test_a_member_whose_syncs_hang_is_replaced(make_site, connect):
     published(site, "jet", 1)
 
 
-def test_a_disk_that_takes_no_write_is_an_alert_until_it_takes_one(make_site, connect):
+def limit_files(helper, size):
+    resource.prlimit(helper.process.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+
+@pytest.mark.parametrize("refuse_writes", [
+    lambda helper: helper.shim.set(Call.WRITE, f"{helper.dir}/", error=errno.EROFS),
+    lambda helper: helper.shim.set(Call.WRITE, ".seg", error=errno.EIO),
+    lambda helper: limit_files(helper, 512),
+], ids=["all", "journals", "large"])
+def test_a_disk_that_takes_no_write_is_an_alert_until_it_takes_one(make_site, connect, refuse_writes):
     site, steps = make_site(3), itertools.count()
     run = Noise(connect(site.file), 1, 64)
 
@@ -77,10 +88,13 @@ def test_a_disk_that_takes_no_write_is_an_alert_until_it_takes_one(make_site, co
 
     status_after_a_send()
     victim = site.running()[2]
-    victim.shim.set(Call.WRITE, f"{victim.dir}/", error=errno.EROFS)
+    refuse_writes(victim)
     wait_until(lambda: "failing disk" in status_after_a_send(), what="the alert")
     assert "now bears 0" in site.run("status").stdout
+    time.sleep(2)  # The disk is tried twice a second.
+    wait_until(lambda: "failing disk" in site.run("status").stdout, 10, "the alert, with no further send")
     site.mend_files()
+    limit_files(victim, resource.RLIM_INFINITY)
     wait_until(lambda: "failing disk" not in site.run("status").stdout, what="the alert to end")
 
 

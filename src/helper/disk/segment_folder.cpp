@@ -5,6 +5,8 @@
 #include <sys/file.h>
 #include <sys/statvfs.h>
 
+#include "helper/disk/segment_writer.hpp"
+
 namespace tp::disk {
 
 namespace fs = std::filesystem;
@@ -156,14 +158,24 @@ Result<> SegmentFolder::probe(const Place& place) const {
   return read_past_caches(place, kEntryHeaderBytes).map([](const auto& /*start*/) {});
 }
 
-Result<> SegmentFolder::try_writing() const {
-  constexpr const char* kName = ".trial";
+// Zeros are no entry, so the next start removes a file that a crash leaves.
+Result<> SegmentFolder::try_writing(Salt unused, uint64_t segment_bytes) const {
+  const std::vector<std::byte> zeros(std::min(segment_bytes, kWriteAheadBytes));
+  const auto write_end = [&](const Descriptor& file) -> SystemResult<> {
+    for (ByteSpan left = zeros; !left.empty();) {
+      const ssize_t wrote = TEMP_FAILURE_RETRY(
+          ::pwrite(file.number(), left.data(), left.size(), static_cast<off_t>(segment_bytes - left.size())));
+      if (wrote < 0) return last_error();
+      left = left.subspan(static_cast<size_t>(wrote));
+    }
+    return outcome_of(::fdatasync(file.number()));
+  };
   const SystemResult<> written =
-      Descriptor::open(folder_->number(), kName, O_RDWR | O_CREAT | O_NOFOLLOW)
-          .and_then([](const Descriptor& file) { return write_durably(file, {Buffer(std::string("x"))}); });
-  ::unlinkat(folder_->number(), kName, 0);
-  if (!written)
-    return fail(Code::kUnavailable, "cannot write in {}: {}", path_.string(), written.error().message());
+      Descriptor::open(folder_->number(), segment_name(unused), O_WRONLY | O_CREAT | O_NOFOLLOW)
+          .and_then(write_end)
+          .and_then([&] { return sync_folder(*folder_); });
+  remove(unused);
+  if (!written) return failure("write", unused, written.error());
   return {};
 }
 

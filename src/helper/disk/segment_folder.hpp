@@ -23,7 +23,8 @@ class SegmentFolder {
   [[nodiscard]] Result<Recovered> recover(Salt segment) const;
   [[nodiscard]] Result<Buffer> read(const Place& place) const;
   [[nodiscard]] Result<> probe(const Place& place) const;
-  [[nodiscard]] Result<> try_writing() const;
+  // Writes and syncs the end of a full segment, and removes it.
+  [[nodiscard]] Result<> try_writing(Salt unused, uint64_t segment_bytes) const;
   [[nodiscard]] Result<> verify(const Place& place) const;
   void remove(Salt segment) const;
   // The reserve is a file of zeros, which can become a segment. Both give false if they fail.

@@ -77,7 +77,9 @@ class SegmentJournal final : public Journal {
     examine(&SegmentFolder::verify, entry, std::move(done));
   }
   void try_writing(const std::function<void(Result<>)>& done) override {
-    syncers_.add([this, done] { courier_.deliver(std::bind_front(done, folder_.try_writing())); });
+    syncers_.add([this, done] {
+      courier_.deliver(std::bind_front(done, folder_.try_writing(trial_salt_, segment_bytes_)));
+    });
   }
   void release(EntryId entry) override { catalog_.release(entry); }
   [[nodiscard]] uint64_t footprint() const override { return catalog_.footprint() + waiting_bytes_; }
@@ -109,6 +111,7 @@ class SegmentJournal final : public Journal {
   Courier courier_;
   const SegmentFolder folder_;
   const uint64_t segment_bytes_;
+  const Salt trial_salt_ = random_salt();
   Crew readers_{"tp-journal-read", 2, Crew::Started()};  // They delete files too.
   Catalog catalog_{segment_bytes_,
                    [this](Salt segment) { readers_.add([this, segment] { folder_.remove(segment); }); }};

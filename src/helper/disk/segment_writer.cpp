@@ -9,10 +9,7 @@ namespace tp::disk {
 namespace {
 
 constexpr size_t kStageBytes = size_t{2} << 20;
-// A sync that grows the file also waits for the file system's own journal. So a small group that grows it
-// writes zeros ahead, and the next ones overwrite those.
 constexpr size_t kSmallGroupBytes = size_t{32} << 10;
-constexpr size_t kWriteAheadBytes = size_t{256} << 10;
 
 }  // namespace
 

@@ -7,6 +7,10 @@
 
 namespace tp::disk {
 
+// A sync that grows the file also waits for the file system's own journal. So a small group that grows it
+// writes zeros ahead, and the next ones overwrite those.
+constexpr uint64_t kWriteAheadBytes = uint64_t{256} << 10;
+
 // Fills one segment file from its start, a group of entries at a time. Every group begins a new page, so a
 // torn write cannot harm an earlier group. After an error it must not be used again.
 class SegmentWriter {
