@@ -1,6 +1,7 @@
 """A run that is restored in place uses the numbers of an abandoned attempt, which the pool may remember."""
 
 import contextlib
+import errno
 import json
 import shutil
 import signal
@@ -8,6 +9,7 @@ import signal
 import pytest
 
 import tidepool
+from faults.rig.shim import Call, Shim
 from support.cluster import SEEDS, Cluster
 from support.processes import wait_until
 from support.small_run import BLOCKS, EDGE, assert_published, field_at, save
@@ -19,14 +21,28 @@ HELPERS = (*SEEDS, "n1")
 def cluster(tmp_path):
     with contextlib.closing(Cluster(tmp_path / "site")) as made:
         made.options = {name: ("--idle-time", "2") for name in HELPERS}
+        made.shim = Shim(tmp_path / "rule")
+        made.variables = made.shim.variables
         made.start(*HELPERS)
         yield made
+
+
+def hold(cluster):
+    """Keeps the run from going idle, as a job does if the idle time is long. That needs this one read."""
+    cluster.shim.set(Call.OPEN, "jet/r/closed", error=errno.EIO)
+
+
+def ledger(cluster):
+    def members():  # The helper that is asked may have yet to hear of the run.
+        return [member for run in cluster.status()["simulations"] for member in run["ledger"]]
+    return wait_until(members, what="the ledger's members")
 
 
 @contextlib.contextmanager
 def job(cluster):
     client = tidepool.connect(cluster.file)
     field = tidepool.Field(field_at(0).shape, "float32", BLOCKS, abs_error=1e-3)
+    hold(cluster)
     try:
         yield client.open("jet", "r", fields={"rho": field})
     finally:
@@ -35,6 +51,7 @@ def job(cluster):
 
 
 def let_leave(cluster):
+    cluster.shim.clear()
     wait_until(lambda: not json.loads(cluster.run("status", "--brief", "--json").stdout)["simulations"], 60)
 
 
@@ -66,7 +83,7 @@ def test_a_backup_of_etcd_from_the_abandoned_attempt_costs_no_block(cluster, job
         run_job(cluster, step)
     with job(cluster) as run:
         save(run, jobs)
-        member = cluster.ledger("jet")[0]
+        member = ledger(cluster)[0]
         crash(cluster, member)
         cluster.start(member)
         wait_until((cluster.store / f"jet/r/epochs/{2 * jobs + 2:012}").exists, what="a handover")
@@ -91,7 +108,7 @@ def abandon_beside(cluster, fault):
     run_job(cluster, 1)
     with job(cluster) as run:
         save(run, 2)
-        member = cluster.ledger("jet")[0]
+        member = ledger(cluster)[0]
         cluster.signal(fault, member)
     let_leave(cluster)
     restore(cluster)
@@ -126,9 +143,18 @@ def test_its_members_restart_while_the_folder_is_away(cluster):
     assert_published(cluster.store, [0, 1, 2])
 
 
-def test_a_crashed_member_restarts_before_the_run_is_opened(cluster):
-    cluster.start(abandon_beside(cluster, signal.SIGKILL))
-    wait_until(lambda: any(cluster.store.glob(".removed/*/jet/r/*/*")), what="a link that is aside")
+@pytest.mark.parametrize("folder", ["in place", "away"])
+def test_a_crashed_member_restarts_before_the_run_is_opened(cluster, folder):
+    member = abandon_beside(cluster, signal.SIGKILL)
+    if folder == "away":  # Only then does it put the link that it hears of aside.
+        away = (cluster.store / "jet/r").rename(cluster.dir / "away")
+        cluster.start(member)
+        wait_until(lambda: any(cluster.store.glob(".removed/*/jet/r/*/*")), what="a link that is aside")
+        away.rename(cluster.store / "jet/r")
+    else:
+        cluster.shim.set(Call.OPEN, "jet/r/epochs")  # It only counts.
+        cluster.start(member)
+        cluster.shim.await_strike()
     run_job(cluster, 1)
     assert_published(cluster.store, [0, 1])
 
@@ -138,7 +164,8 @@ def test_a_run_that_is_restored_as_it_was_while_open_gets_no_later_link(cluster)
         save(run, 0)
         assert_published(cluster.store, [0])
         back_up(cluster)
-        members = cluster.ledger("jet")
+        members = ledger(cluster)
+        cluster.shim.clear()
         run.finish(0)
     let_leave(cluster)
     cluster.kill()
@@ -191,7 +218,7 @@ def test_nor_by_a_member_that_slept_through_the_restore(cluster):
         save(run, 1)
         await_published(cluster, 2)
         cluster.signal(signal.SIGCONT, "s3")
-        wait_until(lambda: "s3" in cluster.ledger("jet"))
+        wait_until(lambda: "s3" in ledger(cluster))
         for name in "s1", "s2":  # They forget the step.
             crash(cluster, name)
             cluster.start(name)
@@ -203,7 +230,7 @@ def test_a_member_that_missed_a_parking_and_an_opening_drains_while_the_store_is
     run_job(cluster, 0)
     with job(cluster) as run:
         save(run, 1, [0])
-        member = cluster.ledger("jet")[0]
+        member = ledger(cluster)[0]
         crash(cluster, member)
     let_leave(cluster)
     with job(cluster) as run:

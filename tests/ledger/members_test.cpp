@@ -3,9 +3,16 @@
 #include <gtest/gtest.h>
 
 #include "common/format/envelope.hpp"
+#include "common/store/forwarding_store.hpp"
+#include "common/store/results.hpp"
 #include "fake/etcd.hpp"
 #include "fake/network.hpp"
 #include "fake/store_workers.hpp"
+#include "format/samples.hpp"
+#include "helper/ledger/chain.hpp"
+#include "helper/ledger/judging.hpp"
+#include "helper/ledger/look_up.hpp"
+#include "helper/ledger/tombstones.hpp"
 
 namespace tp {
 namespace {
@@ -28,6 +35,20 @@ class EndlessJournal final : public Journal {
 
  private:
   Loop& loop_;
+};
+
+// As the store is to a piece of work that began while the pool went by an abandoned attempt.
+class MisledStore final : public ForwardingStore {
+ public:
+  explicit MisledStore(Store& store) : store_(store) {}
+  Result<> check_copy(const RunId& run) override { return is_misled ? fail(removed_error(run)) : Result<>(); }
+
+  bool is_misled = false;
+
+ private:
+  [[nodiscard]] Result<Store*> target() const override { return &store_; }
+
+  Store& store_;
 };
 
 class MembersTest : public testing::Test {
@@ -62,7 +83,7 @@ class MembersTest : public testing::Test {
   }
 
   const Identity self{"h", Incarnation{1}, "node:0", "machine"};
-  const RunId run{"jet", "0"};
+  const RunId run{"jet", "0", RunUid{7}};
   sim::Scheduler scheduler{1, false};
   sim::Fabric fabric{scheduler};
   sim::Etcd etcd;
@@ -72,7 +93,8 @@ class MembersTest : public testing::Test {
   sim::Endpoint network{fabric, process};
   sim::EtcdClient kv{etcd, process};
   sim::StoreWorkers workers{files, process};
-  Node node{self, process, network, kv, workers, workers};
+  MisledStore store{workers};
+  Node node{self, process, network, kv, workers, store};
   EndlessJournal journal{process};
   Members members{node, journal};
 };
@@ -176,6 +198,107 @@ TEST_F(MembersTest, ADrainerTakesALedgerOnlyAsALastResortAndUntilItIsFree) {
   members.close();
   request.ledger.epoch = epoch(2);
   EXPECT_FALSE(ask(request));
+}
+
+// Its folder is parked in epoch 2.
+class RestoredRun : public MembersTest {
+ protected:
+  RestoredRun() {
+    finish_recovery();
+    entry.declaration.id = run;
+    EXPECT_TRUE(declare_run(files, {entry.declaration}));
+    entry.ledger = create_epoch(files, entry, opening(1, 1)).value();
+    entry.ledger = parking_of(entry.ledger);
+    EXPECT_TRUE(write_snapshot(files, run, entry.ledger.snapshot, {}));
+    EXPECT_TRUE(record_epoch(files, run, entry.ledger));
+  }
+
+  [[nodiscard]] Epoch opening(uint64_t number, uint64_t id) const {
+    Epoch opened = epoch(number);
+    opened.opened = number;
+    opened.opened_id = opened.id = ConfigId{id};
+    return opened;
+  }
+  static Epoch parking_of(const Epoch& open) {
+    Epoch parked = successor_of(open, EpochKind::kParked, false);
+    parked.id = ConfigId{static_cast<uint64_t>(open.id) + 1};
+    return parked;
+  }
+  [[nodiscard]] Install offer(const Epoch& open) const {
+    return {self.incarnation, {run, open, 4}, {}, self.incarnation};
+  }
+  Result<> await(Task<Result<>> task) {
+    Result<> outcome = fail(Code::kTimeout, "it has not ended");
+    const auto finish = [&](Task<Result<>> work) -> Task<> { outcome = co_await work; };
+    Scope scope;
+    scope.spawn(finish(std::move(task)));
+    scheduler.run_for(60s);
+    return outcome;
+  }
+  Result<> look_up_misled() {
+    store.is_misled = true;
+    return await(look_up(node, members, run));
+  }
+
+  RunEntry entry{sample_declaration()};
+  const Epoch own = opening(3, 30);
+  const Epoch abandoned = opening(7, 70);
+};
+
+TEST_F(RestoredRun, AnOfferThatAnAbandonedParkingEndsIsRefused) {
+  node.directory.learn({.declaration = entry.declaration, .ledger = parking_of(abandoned)});
+  Install request = offer(own);
+  request.run = entry;
+  EXPECT_FALSE(ask(request));
+
+  node.directory.forget(run);
+  request.ledger.epoch = opening(3, 40);
+  EXPECT_TRUE(ask(request));
+  EXPECT_TRUE(members.find(run, request.ledger.epoch.id));
+}
+
+TEST_F(RestoredRun, ALateLookDropsNeitherAnOfferNorAnEmptyCopy) {
+  ASSERT_TRUE(ask(offer(own)));
+  EXPECT_EQ(look_up_misled().error().code, Code::kClosed);
+  ASSERT_TRUE(members.find(run, own.id));
+
+  ASSERT_TRUE(create_epoch(files, entry, own));
+  members.learn(run, own);
+  EXPECT_EQ(look_up_misled().error().code, Code::kClosed);
+  EXPECT_TRUE(members.find(run, own.id));
+}
+
+TEST_F(RestoredRun, ALateLookDropsNoVotesOfADrainer) {
+  Install request = offer(own);
+  request.ledger.votes.push_back({0, 0, kDecided});
+  ASSERT_TRUE(ask(request));
+  ASSERT_TRUE(create_epoch(files, entry, own));
+  members.learn(run, own);
+  node.begin_draining();
+  EXPECT_EQ(look_up_misled().error().code, Code::kClosed);
+  EXPECT_TRUE(members.find(run, own.id));
+}
+
+TEST_F(RestoredRun, ADrainerStillGivesUpAnAbandonedCopy) {
+  ASSERT_TRUE(ask(offer(abandoned)));
+  members.learn(run, abandoned);
+  node.begin_draining();
+  EXPECT_EQ(look_up_misled().error().code, Code::kClosed);
+  EXPECT_FALSE(members.find(run, abandoned.id));
+}
+
+TEST_F(RestoredRun, OnlyAWitnessPutsALinkWithMembersAside) {
+  const auto is_aside = [this](const Epoch& link) {
+    EXPECT_TRUE(await(record_copies(node, members, run)));
+    return has_file(files, aside(run, layout::epoch(run, link.number))).value();
+  };
+  ASSERT_EQ(ask(Seal{self.id, run, abandoned, {1, self.incarnation, 1}})->standing, Standing::kWiped);
+  EXPECT_FALSE(is_aside(abandoned));
+
+  const Epoch at_work = opening(9, 90);
+  ASSERT_TRUE(ask(offer(at_work)));
+  members.learn(run, at_work);
+  EXPECT_TRUE(is_aside(at_work));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 """A pool made with `init` on an etcd of its own, which a test can back up and restore."""
 
+import os
 import re
 import shutil
 import signal
@@ -25,6 +26,7 @@ class Cluster(LocalPool):
         self.backups = 0
         self.processes = {}
         self.options = {}  # Further ones, by helper.
+        self.variables = {}  # Of every helper's environment.
         self.ids = {}  # By helper, where that is not its name.
         self.ports = {name: free_port() for name in SEEDS}
         seeds = ",".join(f"127.0.0.1:{port}" for port in self.ports.values())
@@ -42,7 +44,7 @@ class Cluster(LocalPool):
                     [TIDEPOOL, "helper", self.file, "--dir", self.dir / name, "--domain", name,
                      "--id", self.ids.get(name, name),
                      "--listen", f"127.0.0.1:{self.ports.get(name) or free_port()}",
-                     *self.options.get(name, ())], stderr=log)
+                     *self.options.get(name, ())], stderr=log, env={**os.environ, **self.variables})
 
     def start(self, *names):
         self.spawn(*names)

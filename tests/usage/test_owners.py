@@ -134,7 +134,7 @@ def test_python_readers_and_a_folder_whose_maker_died(centre):
     assert python("bo", "list(store)") == "[]\n"
     assert "Denied: /mnt/home/store/jet is private" in python("bo", "store.wait('jet')")
 
-    def reads_as_absent():  # The pool may still be at work on the run, and then mends the folder.
+    def reads_as_absent():  # A second after its start, the oldest helper mends every folder once.
         centre.run("service", "chmod", "1700", "/mnt/home/store/jet")
         return "Timeout" in python("ann", "store.wait('jet', timeout=0)")
 

@@ -133,13 +133,35 @@ Task<bool> has_its_votes(Node& node, RunRef run) {
   co_return (holding > 0 || has_living_member(node.directory, epoch)) && lacking <= epoch.failures;
 }
 
-// Its folder may be put back, so a helper keeps its votes for as long as it stays.
+// True if the folder that is in the run's place may yet need a copy of that epoch. An offer to open it looks
+// like one of an abandoned attempt until its link is there, so only a drainer gives those up.
+Result<bool> may_be_needed(Store& store, const RunId& run, const Epoch& epoch, bool is_draining) {
+  return lineage_of(store, run, epoch).and_then([&](Lineage lineage) -> Result<bool> {
+    if (lineage != Lineage::kOwn) return lineage == Lineage::kAbandoned && !is_draining;
+    return read_head(store, run).map([&](const Epoch& head) { return !head.outranks(epoch); });
+  });
+}
+
+// Its folder may be put back, so a helper keeps its votes for as long as it stays. The run was found removed
+// by the opening that the pool went by at that time, which shows nothing of any one copy.
 Task<Result<>> let_go(Node& node, Members& members, RunId run) {
+  const RunRef known = node.directory.run(run);
   for (const std::shared_ptr<Member>& member : members.of_run(run)) {
-    if (member->life().is_over() || (member->acceptor().has_votes() && !node.draining())) continue;
+    const auto is_kept = [&] {
+      return member->life().is_over() || (member->acceptor().has_votes() && !node.draining());
+    };
+    if (is_kept()) continue;
+    Result<bool> is_needed = false;
+    if (member->standing() != Standing::kWiped)
+      is_needed =
+          co_await node.in_store(Lane::kControl, may_be_needed, run, member->epoch(), node.draining());
+    if (!is_needed) co_return fail(is_needed.error());
+    if (*is_needed || is_kept()) continue;
     const Result<> left = co_await give_up_copy(node, members, member);
     if (!left) co_return left;
   }
+  if (const RunRef now = node.directory.run(run); now && now != known)
+    co_return fail(Code::kUnavailable, "it has gone on meanwhile");
   Error why = removed_error(run);
   co_return co_await disown(node, std::move(run), std::move(why));
 }
@@ -231,6 +253,18 @@ Task<Result<>> look_up(Node& node, Members& members, RunId run) {
   std::optional<RunEntry> entry;
   if (stored->info) entry = entry_of(std::move(*stored->info), {});
   co_return co_await take_epoch(node, members, run, std::move(stored->head), std::move(entry));
+}
+
+Task<Result<>> confirm_entry(Node& node, Members& members, RunRef known) {
+  const RunId& run = known->declaration.id;
+  const RunRef hint = node.directory.hint(run);
+  const KvTransaction same{.unchanged = {{keys::run(run), hint ? hint->modified : 0}}};
+  const Result<KvOutcome> outcome = co_await node.transact(same);
+  if (!outcome || !outcome->won)
+    co_return fail(Code::kUnavailable, "etcd has yet to confirm that the pool has {}", to_string(run));
+  if (known->ledger.parked()) co_return Result<>();
+  const Result<> current = co_await look_up(node, members, run);
+  co_return current || is_removal(current.error()) ? Result<>() : current;
 }
 
 Task<Result<>> take_in(Node& node, Members& members, RunEntry stored) {

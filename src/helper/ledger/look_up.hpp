@@ -25,6 +25,9 @@ bool is_inherited(const Node& node, const Epoch& epoch);
 Task<Result<>> look_up(Node& node, Members& members, RunId run);
 // The same for a run that has just been read from the store.
 Task<Result<>> take_in(Node& node, Members& members, RunEntry stored);
+// Before a job is refused for what the directory says of a run. This helper may be cut off, and etcd may be
+// from a backup. On success the entry is current, unless it has changed or left the directory.
+Task<Result<>> confirm_entry(Node& node, Members& members, RunRef known);
 
 // The answer has the runs whose ledgers name the asker, and of which etcd has yet to tell.
 struct WhichNameMe {

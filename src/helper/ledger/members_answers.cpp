@@ -146,10 +146,14 @@ void Members::on_install(const Install& request, const Caller& caller) {
     member->handle(member_event::Visited{&request.visits});
     if (request.latest) recent_digests_.note_latest({part.run, part.published - 1}, *request.latest);
     note_copying(part.run, part.votes.size());
-    caller.reply(NoReply{});
     if (request.run) node_.directory.learn(*request.run);
     if (const std::optional<Epoch> epoch = newest(part.run)) learn(part.run, *epoch);
     notify(part.run);
+    // What has ended an offer to open may be of an abandoned attempt. The store would then take the link.
+    if (member->life().is_over() && part.epoch.opened == part.epoch.number &&
+        part.epoch.opening().is_resumption())
+      return caller.refuse({Code::kUnavailable, "the helper knows of a later epoch"});
+    caller.reply(NoReply{});
   };
   journal_.append({wrap(FileKind::kLedgerCopy, request.ledger)}, take);
 }

@@ -8,6 +8,14 @@ namespace {
 
 constexpr Duration kTellingPatience = 1s;
 
+// A backup of etcd can name an epoch of an abandoned attempt, and helpers that have none of its votes then
+// hear of it. Aside, its link would pass for that of a ledger at work, and bar the folder that is in place.
+Result<> record_unless_abandoned(Store& store, const RunId& run, const Epoch& epoch) {
+  return lineage_of(store, run, epoch).and_then([&](Lineage lineage) {
+    return lineage == Lineage::kAbandoned ? Result<>() : record_epoch(store, run, epoch);
+  });
+}
+
 }  // namespace
 
 std::vector<const HelperEntry*> untold_fellows(const Node& node, const Member& tombstone) {
@@ -42,7 +50,14 @@ bool awaits_silent_fellow(const Node& node, const Member& tombstone) {
 Task<Result<>> record_copies(Node& node, Members& members, RunId run) {
   const std::optional<Epoch> latest = members.newest_on_disk(run);
   if (!latest) co_return Result<>();
-  const Result<> recorded = co_await node.in_store(Lane::kControl, record_epoch, run, *latest);
+  const auto is_witness = [&](const std::shared_ptr<Member>& copy) {
+    return latest_of(*copy).id == latest->id &&
+           (copy->standing() == Standing::kIntact ||
+            (copy->standing() != Standing::kWiped && copy->holds_votes()));
+  };
+  const bool is_hearsay = !latest->parked() && std::ranges::none_of(members.of_run(run), is_witness);
+  const Result<> recorded = co_await node.in_store(
+      Lane::kControl, is_hearsay ? record_unless_abandoned : record_epoch, run, *latest);
   if (!recorded) co_return recorded;
   for (const std::shared_ptr<Member>& member : members.of_run(run))
     member->handle(member_event::Recorded{latest->number});
