@@ -120,6 +120,17 @@ def test_a_killed_pool_keeps_its_blocks(tmp_path, release, etcd):
 
 
 @pytest.mark.parametrize("etcd", ["kept", "empty"])
+@pytest.mark.parametrize("story", ["killed", "second"])
+def test_so_does_one_that_made_the_intact_mark_and_counted_no_generations(tmp_path, story, etcd):
+    with unpacked(tmp_path, story, "577738b") as cluster:
+        if etcd == "kept":
+            cluster.restore_etcd(cluster.dir / "backup")
+        assert "jet/r: 1 steps published, 3 more blocks saved" in migrate(cluster, *OLD)
+        cluster.start(*OLD)
+        assert_is_whole(cluster)
+
+
+@pytest.mark.parametrize("etcd", ["kept", "empty"])
 def test_a_killed_pool_on_s3_keeps_its_blocks(tmp_path, s3_server, etcd):
     """A bucket has the same files as a folder."""
     with unpacked(tmp_path, "killed", "cbc8131") as cluster:

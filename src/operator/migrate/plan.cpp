@@ -39,9 +39,11 @@ class Planner {
     const Result<RunInfo> info = read_run_info(store_, name.by_name());
     if (!info && !is_damage(info.error())) return fail(info.error());
     const bool is_there = info && info->declaration.id == name;
-    // A copy or an entry that does not tell its run's sequence is from before the intact mark.
+    const Result<bool> is_young = is_there ? is_always_counted(store_, *info) : true;
+    if (!is_young) return fail(is_young.error());
+    // A copy or an entry that does not tell its run's sequence is from before generations were counted.
     const auto sequence_of = [&](std::optional<uint64_t> told) {
-      return told.value_or(is_there && !info->has_intact_mark ? info->sequence : 0);
+      return told.value_or(*is_young ? 0 : info->sequence);
     };
     is_own_pool_ |= std::ranges::any_of(copies, [&](const OldCopy& copy) { return etcd_knows(name, copy); });
     std::map<uint64_t, Traces> namesakes;

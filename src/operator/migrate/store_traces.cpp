@@ -53,7 +53,7 @@ Result<> read_snapshots(Store& store, const RunInfo& run, StoreTraces& traces) {
   if (!newest) return fail(newest.error());
   traces.newest = std::move(*newest).value_or(StoredSnapshot());
   auto aside = newest_in(store, old_aside_folder(id, run.sequence));
-  if (aside && !*aside && !run.has_intact_mark) aside = newest_in(store, old_aside_folder(id, 0));
+  if (aside && !*aside && !traces.is_counted) aside = newest_in(store, old_aside_folder(id, 0));
   return aside.map([&](const std::optional<StoredSnapshot>& found) { traces.aside = found; });
 }
 
@@ -109,10 +109,31 @@ Result<std::vector<RunId>> list_run_folders(Store& store) {
   return all;
 }
 
+// One release made the intact mark and did not yet count. It claimed a run without recording its members.
+Result<bool> is_always_counted(Store& store, const RunInfo& run) {
+  if (!run.has_intact_mark) return false;
+  const RunId& id = run.declaration.id;
+  const Result<std::vector<StoreEntry>> records = store.list(records_folder(id));
+  if (!records) return fail(records.error());
+  const auto is_record = [&](const StoreEntry& file) {
+    return file.is_file_ending("") && records_folder(id) + '/' + file.name != sources_key(id);
+  };
+  if (std::ranges::any_of(*records, is_record)) return true;
+  const Result<PoolName> claim = store.read_all(layout::claim(id, 0)).and_then([](const Buffer& bytes) {
+    return unwrap<PoolName>(FileKind::kClaim, bytes.span());
+  });
+  if (!claim && !is_damage(claim.error())) return fail(claim.error());
+  return claim ? claim->id == later_release().id : claim.error().code == Code::kNotFound;
+}
+
 Result<StoreTraces> read_store_traces(Store& store, const RunInfo& run, const PoolName& pool) {
   const RunId& id = run.declaration.id;
-  StoreTraces traces{.is_counted = run.has_intact_mark};
-  return count_published(store, id)
+  StoreTraces traces;
+  return is_always_counted(store, run)
+      .and_then([&](bool is_counted) {
+        traces.is_counted = is_counted;
+        return count_published(store, id);
+      })
       .and_then([&](StepIndex published) {
         traces.published = published;
         return store.sync(layout::manifest_folder(id));

@@ -9,6 +9,8 @@ namespace tp::migrate {
 Result<std::vector<RunId>> list_run_folders(Store& store);
 
 // A damaged snapshot counts as empty, and a damaged record as absent.
+// True if the run is too young to have had a configuration without a generation and a sequence.
+Result<bool> is_always_counted(Store& store, const RunInfo& run);
 Result<StoreTraces> read_store_traces(Store& store, const RunInfo& run, const PoolName& pool);
 
 // Keeps the ledger of a run that is not in the store where read_store_traces() finds it, once the run is

@@ -32,6 +32,11 @@ def killed(cluster, run):
     return *OLD, "backup"
 
 
+def second(cluster, run):
+    """The same, for a run that is not its simulation's first."""
+    return killed(cluster, run)
+
+
 def stopped(cluster, run):
     """OLD have drained, and their folders are kept."""
     save(run, 1, [0, 1, 2])
@@ -139,6 +144,8 @@ for archive_name in sys.argv[1:]:
             for _ in range(100):  # A second etcd does not reach these revisions.
                 cluster.etcd.call("kv/put", {"key": base64.b64encode(b"other").decode()})
             cluster.start(*OLD)
+            if archive_name.endswith("-second"):
+                open_run(cluster.file, run="first")
             run = open_run(cluster.file, run="r")
             save(run, 0)
             assert_published(cluster.store, [0])
