@@ -85,7 +85,7 @@ void Cluster::drain(Host& host) {
       world_.scheduler.trace("{} has drained", host.site.name);
       end(host, Host::State::kDrained);
       const bool is_cut_off = host.site.no_etcd || world_.etcd.down;
-      host.drained_without_etcd = is_cut_off || host.site.lagging_etcd || world_.etcd.shaky;
+      host.drained_without_etcd = is_cut_off || life.kv.has_held_entry_up();
       if (!is_cut_off) life.kv.end_lease();
       host.records.erase();
       on_drained(host);

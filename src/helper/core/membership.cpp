@@ -8,6 +8,7 @@ namespace tp {
 namespace {
 
 constexpr Duration kJoinPause = 300ms;
+constexpr Duration kLongestWatchLag = 3s;
 
 HelperState wanted_state(const Node& node) {
   return node.draining() ? HelperState::kDraining : HelperState::kActive;
@@ -140,11 +141,15 @@ Task<> Membership::leave() {
   const std::string key = keys::helper(node_.self.id);
   // It holds nothing now, so if etcd stays away the entry is only clutter.
   for (int tries = 0; tries < 3 && !displaced_; ++tries) {
-    const KvTransaction removal{{{key, modified()}}, {}, {key}};
+    const Revision known = modified();
+    const KvTransaction removal{{{key, known}}, {}, {key}};
     const Result<KvOutcome> outcome = co_await node_.transact(removal);
     if (outcome && outcome->won) break;
-    // A write of its own may have been under way. The watch brings that.
-    co_await sleep(node_.loop, kJoinPause);
+    // A write of its own may have been under way. The watch brings that, and may lag.
+    const Instant retry = node_.loop.now() + kLongestWatchLag;
+    do {
+      co_await sleep(node_.loop, kJoinPause);
+    } while (outcome && node_.loop.now() < retry && modified() == known);
     if (node_.directory.helper(node_.self.incarnation) == nullptr) break;
   }
 }

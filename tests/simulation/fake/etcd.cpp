@@ -1,5 +1,7 @@
 #include "fake/etcd.hpp"
 
+#include "helper/node/entries.hpp"
+
 namespace tp::sim {
 namespace {
 
@@ -70,7 +72,7 @@ void EtcdClient::notify() {
   if (!has_news() || std::exchange(notified_, true)) return;
   scheduler_.after(reachable() ? latency() : scheduler_.random.around(200ms, 1s), [this] {
     notified_ = false;
-    if (reachable() && has_news())
+    if (reachable() && has_news() && scheduler_.now() >= process_.site.watch_stalls_until)
       process_.post([on_update = on_update_, update = next_update()] { on_update(update); });
     notify();
   });
@@ -94,16 +96,22 @@ KvUpdate EtcdClient::next_update() {
 }
 
 void EtcdClient::transact(KvTransaction transaction, std::function<void(Result<KvOutcome>)> done) {
-  const auto answer =
-      [this, waiting = std::make_shared<decltype(done)>(std::move(done))](const Result<KvOutcome>& outcome) {
-        if (*waiting) process_.post([done = std::exchange(*waiting, nullptr), outcome] { done(outcome); });
-      };
+  const bool is_of_entry =
+      !transaction.unchanged.empty() && transaction.unchanged.begin()->first.starts_with(keys::helper(""));
+  if (is_of_entry && !transaction.deletes.empty() && !first_removal_) first_removal_ = scheduler_.now();
+  const auto waiting = std::make_shared<decltype(done)>(std::move(done));
+  const auto answer = [this, is_of_entry, waiting](const Result<KvOutcome>& outcome) {
+    if (!*waiting) return;
+    entry_is_in_doubt_ |= is_of_entry && !outcome;
+    process_.post([done = std::exchange(*waiting, nullptr), outcome] { done(outcome); });
+  };
   const bool refused = !reachable() && scheduler_.random.chance(0.5);
   scheduler_.after(refused ? 5ms : kTimeout,
                    [answer] { answer(fail(Code::kTimeout, "etcd does not answer")); });
   if (!reachable()) return;
   scheduler_.after(latency(), [this, answer, transaction = std::move(transaction)] {
     if (etcd_.down) return;
+    etcd_.before_transaction(transaction);
     const KvOutcome outcome = etcd_.apply(transaction);
     if (etcd_.shaky && scheduler_.random.chance(0.3)) {
       scheduler_.count("transaction_in_doubt");
@@ -115,6 +123,10 @@ void EtcdClient::transact(KvTransaction transaction, std::function<void(Result<K
       answer(outcome);
     });
   });
+}
+
+bool EtcdClient::has_held_entry_up() const {
+  return entry_is_in_doubt_ || (first_removal_ && scheduler_.now() - *first_removal_ > kTimeout);
 }
 
 void EtcdClient::hold(const std::string& key, const std::string& value) {

@@ -22,6 +22,7 @@ class Etcd {
   double reset_chance = 0.05;  // That a watch starts again from a whole copy.
   Condition down;
   Condition shaky;  // Transactions are slow, and may take effect after their caller has had an error.
+  std::function<void(const KvTransaction&)> before_transaction = [](const KvTransaction&) {};
   std::function<void(const KvChange&)> on_change = [](const KvChange&) {};
 
  private:
@@ -46,6 +47,8 @@ class EtcdClient final : public Kv {
   }
   void hold(const std::string& key, const std::string& value) override;
   void end_lease();
+  // True if a write of a helper's entry has had an error, or its removal was first tried over 2 s ago.
+  [[nodiscard]] bool has_held_entry_up() const;
 
  private:
   friend class Etcd;
@@ -67,6 +70,8 @@ class EtcdClient final : public Kv {
   bool notified_ = false;
   std::pair<std::string, std::string> held_;
   Duration lease_ends_{0};
+  bool entry_is_in_doubt_ = false;
+  std::optional<Duration> first_removal_;
 };
 
 }  // namespace tp::sim

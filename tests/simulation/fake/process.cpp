@@ -48,19 +48,26 @@ void Process::wake() {
 }
 
 void Process::take_turn() {
+  Site& machine = site.wire();
   while (pauses_ == 0 && !(posted_.empty() && due_.empty())) {
-    ++turns;
-    if (!posted_.empty()) {
-      const std::function<void()> work = std::move(posted_.front());
-      posted_.pop_front();
-      work();
-      continue;
-    }
-    const auto timer = timers_.extract(due_.front());
-    due_.pop_front();
-    if (!timer.empty()) timer.mapped()();
+    run_next();
+    if (machine.turn_time == 0s) continue;
+    machine.computing_until = std::max(machine.computing_until, scheduler.now()) + machine.turn_time;
+    return scheduler.after(machine.computing_until - scheduler.now(), [this] { take_turn(); });
   }
   woken_ = false;
+}
+
+void Process::run_next() {
+  ++turns;
+  if (!posted_.empty()) {
+    const std::function<void()> work = std::move(posted_.front());
+    posted_.pop_front();
+    return work();
+  }
+  const auto timer = timers_.extract(due_.front());
+  due_.pop_front();
+  if (!timer.empty()) timer.mapped()();
 }
 
 }  // namespace tp::sim

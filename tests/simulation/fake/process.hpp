@@ -22,6 +22,7 @@ struct Site {
   Condition lagging_etcd;
   Condition no_store;
   Condition slow_store;
+  Duration watch_stalls_until{0};    // No news comes from etcd before then.
   Duration sync_time{0};             // What its healthy disk adds to each sync.
   double link_bytes_per_second = 0;  // Each way. 0: no limit.
   Duration link_delay{0};
@@ -29,6 +30,8 @@ struct Site {
   Site* via = nullptr;   // Set if it shares that site's link, and the faults of that link.
   Duration sending_until{0};
   Duration receiving_until{0};
+  Duration turn_time{0};  // Of its one core, for each turn of a loop. 0: computing takes no time.
+  Duration computing_until{0};
   bool powered = true;
   int64_t clock_error_ms = 0;
 
@@ -65,6 +68,7 @@ class Process final : public Loop {
  private:
   void wake();
   void take_turn();
+  void run_next();
 
   Instant boot_;
   bool alive_ = true;
