@@ -1,4 +1,6 @@
 // Repair goes at the pace of disks and links, whatever the store does.
+#include <gtest/gtest-spi.h>
+
 #include "publish/holder_pool.hpp"
 
 namespace tp::testing {
@@ -90,6 +92,20 @@ TEST_P(Pace, ARecordWhoseSenderNeverNamedItsPartnerIsProtected) {
   const Slot slot = pool.save_stray(0);
   pool.wait(3500ms);
   EXPECT_THAT(at_risk({{slot, 0}}), IsEmpty());
+}
+
+// A known issue: journal/bugs/large-backlog-outlasts-two-seconds.md. The two disks that can take it need 3 s.
+TEST(Repair, ExpectedFailureABacklogOutlivesASecondLossAfterTwoSeconds) {
+  HolderPool pool("abcd");
+  pool.hang_store();
+  for (int i = 0; i < 60; ++i) pool.save(0, 1, 500'000);
+  for (Holder& holder : pool.holders) holder.disk.bytes_per_second = 5e6;
+  pool.destroy(0);
+  pool.wait(2s);
+  pool.destroy(1);
+  const size_t lost_blocks = pool.lost().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_blocks, 0), "lost_blocks");
+  EXPECT_LE(lost_blocks, 30);
 }
 
 TEST(Repair, AStrayThatMayOnlyBeQueuedAddsNoCopyToABurst) {

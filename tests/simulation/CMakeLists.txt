@@ -28,7 +28,7 @@ add_test(NAME simulation.blackout COMMAND simulate --seeds ${seeds} --jobs ${job
 add_test(NAME simulation.rivals COMMAND simulate --seeds ${seeds} --jobs ${jobs} --rivals)
 add_test(NAME simulation.refill COMMAND simulate --seeds ${seeds} --jobs ${jobs} --refill)
 add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 10 --jobs ${jobs} --twice)
-foreach(plot idle restored hung-domain full-store lost-stripe slow-domain no-quorum dark forgotten duels)
+foreach(plot idle restored hung-domain full-store lost-stripe slow-domain no-quorum dark forgotten duels slow-mount)
   string(REPLACE - _ name simulation.${plot})
   add_test(NAME ${name} COMMAND simulate --seeds 10 --jobs ${jobs} --${plot})
   set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT ${hang_s})
@@ -44,15 +44,22 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
     add_test(NAME simulation.wide_private_${seed} COMMAND simulate --first ${seed} --wide-private)
     set_tests_properties(simulation.wide_${seed} simulation.wide_private_${seed} PROPERTIES LABELS unit TIMEOUT ${hang_s})
   endforeach()
-  # An open bug, which nearly every seed shows: see journal/bugs/commit-in-doubt-on-a-full-link.md.
-  add_test(NAME simulation.jam COMMAND sh -c
-    "test \"$(\"$0\" --seeds 3 --jobs ${jobs} --dense-jam | grep -o 'FAILED [a-z_]*' | sort -u)\" = 'FAILED one_fault_leaves_no_doubt'"
-    $<TARGET_FILE:simulate>)
+  # An open bug: one of the seeds must fail by that check, and none by another.
+  function(expect_failure name check)
+    add_test(NAME simulation.${name} COMMAND sh -c
+      "test \"$(\"$0\" \"$@\" | grep -o 'FAILED [a-z_]*' | sort -u)\" = 'FAILED ${check}'"
+      $<TARGET_FILE:simulate> --jobs ${jobs} ${ARGN})
+    set_tests_properties(simulation.${name} PROPERTIES LABELS unit TIMEOUT ${hang_s})
+  endfunction()
+  expect_failure(jam one_fault_leaves_no_doubt --seeds 3 --dense-jam)
+  expect_failure(long_tail fault_adds_under_two_seconds --seeds 20 --most-failures 1 --long-tail)
+  expect_failure(starved_ranks send_is_answered_in_two_seconds --seeds 2 --starved-ranks)
+  expect_failure(starved_pool starved_pool_gets_on --seeds 2 --starved-pool)
   # With 320 ranks about one seed in 50 shows it. Without their slow start, one in three would.
   add_test(NAME simulation.slow_start COMMAND sh -c
     "\"$0\" --seeds 20 --jobs ${jobs} --jam | awk '1 { print } /FAILED/ { n += ($4 == \"one_fault_leaves_no_doubt:\") ? 1 : 20 } /^20 seeds/ { ran = 1 } END { exit !ran || n > 3 }'"
     $<TARGET_FILE:simulate>)
-  set_tests_properties(simulation.jam simulation.slow_start PROPERTIES LABELS unit TIMEOUT ${hang_s})
+  set_tests_properties(simulation.slow_start PROPERTIES LABELS unit TIMEOUT ${hang_s})
   add_test(NAME simulation.herd COMMAND simulate --seeds 2 --jobs 2 --herd)
   set_tests_properties(simulation.herd PROPERTIES LABELS unit TIMEOUT ${hang_s})
 endif()

@@ -148,6 +148,24 @@ Task<> play_long_queue(Scene& scene, bool with_fault) {
   co_await finish(scene);
 }
 
+Task<> play_long_tail(Scene& scene, bool with_fault) {
+  constexpr size_t kHelpers = 3;
+  scene.seating = {kRanksOnAMachine, 0};
+  std::vector<RankPlan> ranks =
+      plan_load(scene.history, {{"tail", "0"}, 732, 64, 2, kBurstAt, kBurstAt * 3 / 4, 0.2});
+  for (RankPlan& rank : ranks) rank = {rank.run, Encode::kHelper, true, rank.threads};
+  co_await warm_up(scene, kHelpers + (with_fault ? 1 : 0), std::move(ranks), 60ms);
+  if (with_fault) {
+    scene.random.pick(scene.cluster.hosts).site.link_delay = 200ms;
+    scene.answers.most_stall = 10s;  // The ceiling of the bug.
+  }
+  Ending ending(scene);
+  co_await ending.every_send_ends(60s);
+  const Duration added = with_fault ? scene.answers.longest_stall() : 0s;
+  scene.scheduler.require(added <= 2s, "fault_adds_under_two_seconds", "it added {} ms", to_ms(added));
+  scene.scheduler.stop();
+}
+
 Task<> play_shrink(Scene& scene, bool with_fault) {
   constexpr size_t kHelpers = 20;
   seat_a_job(scene);

@@ -40,6 +40,7 @@ Task<> play_lost_stripe(Scene& scene, Aim& aim) {
   scene.add_rank(std::move(straggler));
   co_await ending.every_send_ends(120s);
   co_await ending.complete_steps_are_published(60s);
+  co_await ending.garbage_goes();
   scene.data.results_have_the_values_sent();
   scene.scheduler.stop();
 }

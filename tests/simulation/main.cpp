@@ -60,6 +60,10 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kForgotten, "--forgotten", "The operator forgets two or all three members of a ledger"},
     {Plot::kNoQuorum, "--no-quorum", "One run's ledger loses two members, while another run sends"},
     {Plot::kDark, "--dark", "The pool moves or shrinks, and the machines that ranks know are switched off"},
+    {Plot::kSlowMount, "--slow-mount", "Steps queue behind an assembler whose mount of the store is slow"},
+    {Plot::kLongTail, "--long-tail", "A long queue of ranks that change their bytes after each BUSY"},
+    {Plot::kStarvedRanks, "--starved-ranks", "A burst from ranks that share one slow core"},
+    {Plot::kStarvedPool, "--starved-pool", "A burst from private uplinks to helpers with slow cores"},
 });
 
 struct Options {
@@ -73,6 +77,13 @@ struct Options {
   bool twice = false;
   bool coverage = false;
 };
+
+std::span<const char* const> required_paths(const Options& options) {
+  if (options.plot == Plot::kLostStripe) return kRarePathsOfALostStripe;
+  if (options.plot == Plot::kSlowMount) return kRarePathsOfASlowMount;
+  if (options.failures > 1) return kRarePathsOfTwo;
+  return kRarePaths;
+}
 
 thread_local std::array<char, 64> last_words{};
 
@@ -104,13 +115,12 @@ class Sweep {
   bool summarize(Duration took) {
     bool covered = true;
     if (options_.coverage) {
-      using Paths = std::span<const char* const>;
-      const Paths usual = options_.failures == 1 ? Paths(kRarePaths) : Paths(kRarePathsOfTwo);
-      const Paths required = options_.plot == Plot::kLostStripe ? Paths(kRarePathsOfALostStripe) : usual;
+      const std::span<const char* const> required = required_paths(options_);
       for (const char* path : required) counters_.try_emplace(path, 0);
       for (const auto& [event, count] : counters_) {
         const bool is_missed = count == 0 && std::count(required.begin(), required.end(), event) > 0;
-        fmt::print("{:>12} {}{}\n", count, event, is_missed ? " was NEVER REACHED" : "");
+        fmt::print("{:>12} in {:>5} seeds {}{}\n", count, seeds_with_[event], event,
+                   is_missed ? " was NEVER REACHED" : "");
         covered = covered && !is_missed;
       }
     }
@@ -131,7 +141,10 @@ class Sweep {
     const std::scoped_lock lock(mutex_);
     ++done_;
     simulated_ += report.simulated;
-    for (const auto& [event, count] : report.counters) counters_[event] += count;
+    for (const auto& [event, count] : report.counters) {
+      counters_[event] += count;
+      seeds_with_[event] += count > 0 ? 1 : 0;
+    }
     if (report.longest_stall > 0ms) longest_stalls_.emplace(report.longest_stall, seed);
     if (longest_stalls_.size() > kStallsShown) longest_stalls_.erase(longest_stalls_.begin());
     if (!report.breach) return;
@@ -146,6 +159,7 @@ class Sweep {
   uint64_t done_ = 0;
   Duration simulated_{0};
   Counters counters_;
+  Counters seeds_with_;
   std::set<std::pair<Duration, uint64_t>> longest_stalls_;  // With their seeds.
 };
 

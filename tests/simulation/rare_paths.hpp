@@ -47,5 +47,7 @@ constexpr std::array kRarePathsOfTwo{"fault_holders_lost", "parity_fetched",    
 
 // Of --lost-stripe. Plain seeds take it too seldom to be sure of it.
 constexpr std::array kRarePathsOfALostStripe{"record_rebuilt_in_store"};
+// Of --slow-mount, likewise.
+constexpr std::array kRarePathsOfASlowMount{"slow_assembler_yielded"};
 
 }  // namespace tp::sim

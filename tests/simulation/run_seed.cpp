@@ -13,6 +13,8 @@
 #include "lost_stripe.hpp"
 #include "restores.hpp"
 #include "shared_faults.hpp"
+#include "slow_mount.hpp"
+#include "starved.hpp"
 #include "whole_steps.hpp"
 
 namespace tp::sim {
@@ -150,6 +152,7 @@ Task<> play_refill(Scene& scene) {
 
 ComparedPlot compared_plot(Plot plot) {
   if (plot == Plot::kLongQueue) return play_long_queue;
+  if (plot == Plot::kLongTail) return play_long_tail;
   if (plot == Plot::kShrink) return play_shrink;
   if (plot == Plot::kHog) return play_hog;
   if (plot == Plot::kLostUplink) return play_lost_uplink;
@@ -203,6 +206,9 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kForgotten) return play_forgotten(scene);
   if (plot == Plot::kDuels) return play_duels(scene, aim);
   if (plot == Plot::kDark) return play_dark(scene);
+  if (plot == Plot::kSlowMount) return play_slow_mount(scene);
+  if (plot == Plot::kStarvedRanks) return play_starved_ranks(scene);
+  if (plot == Plot::kStarvedPool) return play_starved_pool(scene);
   return play(scene, aim, plot);
 }
 

@@ -43,6 +43,10 @@ enum class Plot : uint8_t {
   kDuels,
   kDark,
   kWhole,
+  kSlowMount,
+  kLongTail,
+  kStarvedRanks,
+  kStarvedPool,
 };
 
 // Starts a pool, runs a workload on it through resizes and faults, ends them, and lets the pool settle.

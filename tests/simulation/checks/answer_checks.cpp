@@ -7,8 +7,9 @@ void AnswerChecks::on_answer(const Process& rank, Version& version, Duration cal
   const std::string block = to_text(version.block);
   const bool was_paused = rank.paused_since(called);
   const Duration took = scheduler_.now() - called;
-  scheduler_.require(was_paused || took <= 2s, "send_is_answered_in_two_seconds", "{} took {} ms", block,
-                     to_ms(took));
+  slowest_answer = std::max(slowest_answer, took);
+  scheduler_.require(was_paused || allows_lateness || took <= 2s, "send_is_answered_in_two_seconds",
+                     "{} took {} ms", block, to_ms(took));
   if (!answer) return error_is_true(rank, version, called, answer.error());
   const char* outcome = std::array{"saved", "busy", "in_doubt"}.at(static_cast<size_t>(answer->outcome));
   scheduler_.trace("{} hears {} for {} {}", rank.site.name, outcome, block, answer->reason);

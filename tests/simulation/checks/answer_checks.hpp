@@ -24,6 +24,8 @@ class AnswerChecks {
   std::map<RunId, Duration> usual_stalls;  // Those of the same seed without the fault, if it queues.
   Duration most_stall = 2s;
   bool allows_doubt = false;
+  bool allows_lateness = false;
+  Duration slowest_answer{0};
   std::optional<RunId> excused_run;  // It has met several faults, so it may stall or end in doubt.
 
  private:
