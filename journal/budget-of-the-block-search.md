@@ -27,3 +27,6 @@ For 40 runs with eight waiting steps of 512 packs, that would be about 490,000 r
 
 The price is that such a backlog takes ten reports to clear. The dashboard asks by itself.
 The pool above now makes at most 120 × 256 = 30,720 calls, and an index that is larger than the first guess takes a second request. Each search still asks every helper once which of the steps' records it holds.
+
+Those calls cannot prolong an exposure, since [repair makes none](repair-never-waits-for-the-store.md): the `Pace` tests hold it to the same limits with the store hung. And to say that the pool bears 0 while it does not know errs on the safe side.
+So no promise rests on the search being quicker. Its cost in a large pool was not measured.

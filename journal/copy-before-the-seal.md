@@ -28,4 +28,8 @@ With 100 votes and no handover, the longest wait was 5 to 9 ms in the first row,
 **What is left.** The wait still grows a little with the votes. A new publisher copies them all to see whether they are old, and the driver frees its own list at once.
 All votes move behind the seal if no quorum votes, if three early copies fail, or if a new member fails after the seal. If a member that was read fails then, the third is read in full.
 
+The first two of those take several faults. For the third, we tried to go on once a quorum of the new members had taken each page, so that a failed one would cost nothing.
+227 of 500 `--rivals` seeds then failed: 220 by `members_start_alike`, and 6 by `handover_keeps_decisions`. A member that has missed a page counts as intact, and a later merge can lose that page's votes.
+It would have to be told that it is incomplete, and vote only once it has caught up. That is a change of the protocol and its model, and was not made.
+
 **Tests.** `tests/ledger/early_copy_test.cpp`, `tests/faults/test_large_ledger.py`, `EARLY=1` in the model, and two planted bugs.

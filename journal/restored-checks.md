@@ -68,3 +68,25 @@ No new test lacks a check. These could fail on a busy machine:
 - The tests that signal `tidepool run` and then its children must do both within 0.5 s.
 
 The test of a late `share` does not wait for the woken helper to act, so it could pass without its fix.
+
+## A review of the last changes
+
+A model that wrote none of them read these three.
+
+| Change | Verdict |
+|---|---|
+| The ceilings of 20 s and 600 doubts for 1,200 ranks | **Weaker** than the 2 s that they replaced after a failure, and than the review's demand of no doubt. They are stricter than release 0.3.0, which had no such case. They catch only a collapse |
+| A rare path is required of `--lost-stripe`, and not of plain seeds | As strict about reaching it. But that plot never checked what a rebuild leaves behind, as plain seeds do. It now ends with `garbage_goes` too |
+| Counters that are not listed may be zero | As strict. A path that was never taken had no counter, so only a sum of zero could fail before |
+| The test of owners tries again until a half-made folder reads as absent | **A little weaker.** It must try again if the pool has mended the folder, but it also does so after any other error. An error that lasts still fails it. Which error the race can give is not known, so it was left |
+
+The same model then made the changes below, which nobody else has read.
+
+| Check | Now |
+|---|---|
+| Tombstones | A slow or shaky etcd is no longer an excuse by itself. The helper must have been cut off, had an error for a write of its entry, or tried to remove it for over 2 s. That [found a bug](bugs/lagging-watch-left-an-entry.md). 15,000 plain seeds then passed |
+| The tail of a long queue | `simulation.long_tail` [aims at it](bugs/long-queue-tail.md), with a ceiling |
+| A doubt on a full link | No seed is excused, and `simulation.jam` needs no luck. The bug is still open |
+| Votes that are asked for twice | Restored: prepares and commits must each equal 20 again |
+| 1,200 ranks | **Not restored.** `simulation.starved_ranks` shows late answers every time, but cannot stand in for real processes |
+| Files after expiry | **Not restored** for the one test with a pause and a kill. Six runs left no pack. But a helper that takes over may write one too, so excusing only the paused one could fail now and then |

@@ -13,7 +13,8 @@
 
 **The choice.** The pool keeps the blocks safe, and lets ranks wait: they get BUSY in time. The wait ends with c's lease, when two domains are left and copies may share one.
 
-**Not taken.** Counting c out after half a second would keep the 2 s, by acknowledging blocks that A alone holds. That is the loss which the rule was made to end, and a c that is slow but answers would still set the pace.
+**Tried, and not kept.** A sender counted c out as soon as it was late, and let copies share a domain while only two domains were well. The test below then passed, in one run.
+But `test_blocks_sent_while_the_small_domains_stall_outlast_the_large_one` failed: three blocks were acknowledged that A alone could hold. That is the loss which the rule was made to end, and a c that is slow but answers would still set the pace.
 Making pools of two domains as strict would only move the breach to step 2.
 
 **Test.** `test_a_paused_helper_of_a_small_domain_adds_little_to_a_burst` is expected to fail.

@@ -19,7 +19,11 @@ A rank that never waits for a stalled peer has its blocks acknowledged without e
 that refusal. So some limit must stay.
 
 It could be that of the store and not 524,288 blocks, if the ledger moved the votes of far steps there. That was not tried. Each commit would then have to look in the store for an earlier vote, so sends would
-fail with the store. The ledger's size also bounds a handover, which has to fit into the 2 s that a faulty helper may cost. A drain with 500,000 votes held its run up for 2.6 s on a busy machine, so the limit is already too high for that.
+fail with the store. The ledger's size also bounds a handover, which has to fit into the 2 s that a faulty helper may cost. A drain with 500,000 votes once held its run up for 2.6 s on a busy machine.
 Counting the votes that are there, and not those that are due, would help a lone fast rank. It would not help the peers of one straggler, and would double the largest ledger. At the intended load, the limit is 262 steps, or over two hours.
+
+**Lifting the limit was tried.** One rank then ran 60 steps of 20,000 blocks ahead of a gap, where 26 are allowed, on five real helpers and two busy cores. All 1.2 million blocks were saved.
+When a member was killed, the longest wait was 0.86 s, so since [votes are copied early](copy-before-the-seal.md) an undisturbed handover no longer sets the limit. But each member's memory grew by 200 bytes a vote, to over 320 MB, with no end in sight.
+One job with a dead rank would so exhaust three helpers that all users share, and then their successors. It was not kept. A higher limit would only move the wait, and lengthen the handovers that meet a fault.
 
 The wait is not silent: a blocked writer names the missing block on standard error, and every call takes a timeout.

@@ -29,3 +29,8 @@ Now only pieces of over 16 MiB count.
 
 **What remains.** A hedge sends and syncs the block once more. Where a link or disk needs over a second for that, the fault adds over 2 s. Only a further copy, sent before any fault, could avoid it.
 `tests/place/slow_block_test.cpp` has that as an expected failure.
+
+**That further copy was tried.** Every encoded piece of over 128 KiB that gets copies began with one more, and the first two receipts won. The expected failure then passed.
+But with no fault, a simulated burst of 128 blocks of 512 KB behind one link took 1.69 to 1.74 s, against 1.14 to 1.16. The cost is half as much again for every burst that its link limits, which is the usual kind.
+If that link is what needs 3 s for a copy, the spare adds those 3 s to every block, where the fault adds them to one. Stripes and raw blocks would need spares of their own. It was not kept.
+What is left to try is a block in several pieces, each placed by itself, so that a fault costs one piece. That changes the format of records and receipts.

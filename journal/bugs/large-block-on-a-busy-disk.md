@@ -19,3 +19,5 @@ Helpers begin to repair the record before it is saved. And the other run's small
 
 **The test** compared a block with the fault and an earlier one without it, while other tests changed the disk's load between the two. The promise is for the same load, so the test now has the machine to itself. Its limits are the same.
 `SlowBlock.ExpectedFailureAPauseAddsUnderTwoSecondsIfTheLinkNeedsThree` shows the open bug.
+
+**It can still fail** on a disk that needs well over a second for 128 MiB. In 18 cases on two cores of a busy machine, the block took 0.5 to 1.0 s without the fault, and the fault added 0.1 to 1.0 s, and once 1.6 s.

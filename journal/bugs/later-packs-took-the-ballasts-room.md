@@ -7,7 +7,7 @@ A later pack checks that the ballast is whole and then writes. If the next step 
 Of a run's steps that lack room, a helper now tries only the oldest and the oldest awaited one. Trying only the oldest failed 2 of 48 too, with room to spare,
 probably since awaited steps kept every writer from a stale one. With both, 31 runs passed, and one more did not start its pool.
 
-With a jittered pause too, 142 passed. But `RepairKeepsSlowDisksBusyAndUsesThemAll` then left 14 of 240 blocks exposed past its limit, for a reason that was not found. So the pause is as before.
+With a jittered pause too, 142 passed. But `RepairKeepsSlowDisksBusyAndUsesThemAll` then left 14 of 240 blocks exposed past its limit, for [a reason that was found later](repair-piled-onto-one-disk.md). So the pause is as before.
 
 That left the race narrower, but each retry in a full store could still meet it.
 

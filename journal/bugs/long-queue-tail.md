@@ -25,3 +25,13 @@ That makes the failure rarer, and does not prove it gone: a rank that begins afr
 That rank changes its values after each BUSY, and so had to queue once more. Seed 24 of `--hog` later showed the same.
 
 So a block whose values have changed before is no longer put off. Its commit may then have only 0.9 s, as a second attempt's always could. That removes one way to lose an attempt, and such a rank can still lose one to a hedge.
+
+**A plot now aims at it.** In `--long-tail`, 732 private uplinks send raw blocks of 64 KB to three helpers, and a fourth has 200 ms of delay. Each row is of 20 seeds:
+
+| After BUSY, ranks | Stall without the fault | The fault added over 2 s | Most |
+|---|--:|--:|--:|
+| Send the same bytes | 7.8 to 8.9 s | 0 | 1.3 s |
+| Mostly change them | 14 to 17 s | 12 | 4.3 s, and 4.9 s in another draw |
+
+So for such ranks it is neither rare nor small. Each of their attempts begins afresh, and one that meets the slow helper is likely to be lost. This is not fixed.
+`simulation.long_tail` expects one of 20 seeds to show it, and allows 10 s at most.

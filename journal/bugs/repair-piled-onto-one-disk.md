@@ -13,3 +13,8 @@ tens of milliseconds, and begins many copies at once.
 **Test.** That one. 3 of 30 seeds were over its limit before, and none of 100 afterwards, though 10 came within 50 ms of it.
 
 **Cost.** A repair's copy may be offered again to a helper that has just put it off.
+
+**The test is still near its limit.** Of 60 seeds for each of a slow, a failing and a hung store, most were protected after 1.10 to 1.15 s, and the slowest after 1.30, 1.33 and 1.29 s.
+A trace of a slow seed shows why. A disk syncs six copies as one group, so just before it answers, its bytes on their way look as many as those of one that has just begun. One that answers first near the end gets a whole further group, which takes 0.3 s.
+Bearing waits of 0.5 s, or hedging no sooner than after 5 s, changed none of 24 seeds. Bearing none made the slowest 1.41 s. Smaller groups would slow fast disks, so nothing was changed, nor was the test.
+A change that draws its seed anew has about one chance in a hundred of failing it.

@@ -18,3 +18,6 @@ A second guess, that senders which open their run again made those reads, was wr
 **Tests.** `tests/store/test_slow_restart.py`. Each fails without its fix.
 
 **What is left.** The 30 runs are saved 22 to 35 s after the restart, about twice as late as at 598ee29. Opening the store and proving it take ten requests in a row. A handover with no intact member takes nine more, to rule out a restored etcd, an adoption and a removed run.
+
+**More threads were tried,** in case the runs' requests queued. With 256 in place of 16 for small requests, the last of the 30 runs was saved after 33 and 34 s, against 39 and 38, in two runs each on a busy machine.
+The first still took 29 to 30 s, against 31 to 33. So the time is in requests that wait for each other's answers, each of which guards saved data. It was not kept.

@@ -1,0 +1,19 @@
+# 80,000 private uplinks stalled the pool
+
+This is not fixed.
+
+**Found** in the project's own [runs at scale](../../docs/scale.md): a stall of 52 s, with 32,637 sends in doubt. [Three causes](commits-queued-behind-the-crowd.md) were mended since, but that load was not run again.
+
+**Shown** on the simulated clock, with 500 ranks of 4 KB and four helpers whose turns take time:
+
+| A turn takes | Uplinks | In 20 s |
+|--:|---|---|
+| 0.5 ms | Private | All are saved, after 3.3 s |
+| 1 ms | Private | All are saved, after 13 to 17 s, with 14 or 15 in doubt |
+| 2 ms | Private | None is saved |
+| 2 ms | Shared | All are saved |
+
+So the pool does not slow down in step with its CPU: it [collapses](starved-pool-collapses.md). We suppose that it spends its turns on attempts that their ranks have given up.
+The simulated network gives votes no precedence, so a real pool may bear more.
+
+**Test.** `simulation.starved_pool` is the third row, and is expected to fail, as each of 12 seeds did. Once the CPU is back, every block must be saved within 30 s.
