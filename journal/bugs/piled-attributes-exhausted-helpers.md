@@ -11,3 +11,7 @@
 A first limit of 16 MiB was too low. The tester of the fix replaced four attributes of 3.5 MB in turn, and their old values were never merged away (`WholeStepFiles.LongAttributesThatAreReplacedInTurnDoNotPileUp`).
 
 **Cost.** A window has all of its run's attributes, so it waits once their files have over 64 MiB, which is about 32 MiB of attributes at the least, and `status` says why. Its snapshots stay. No format changes.
+
+**The limits counted a file's bytes,** as another tester found. An empty text in a list takes one byte there and 32 in memory, so a new list of 500,000 in each step took one assembler after another past 2 GiB.
+They now count memory, and that load peaks at 206 MiB, or 332 MiB with lists of small numbers. The test is `WholeStepFiles.NorAreListsThatAreFarSmallerInTheirFiles`.
+So windows wait, and replaced values stay, once those take 64 MiB: 1.6 million texts in lists, or about 480,000 attributes.

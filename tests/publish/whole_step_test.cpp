@@ -177,6 +177,21 @@ TEST_F(WholeStepFiles, AttributesThatPileUpAreNotMergedWithoutLimit) {
   EXPECT_EQ(AttributeHistory(*store, run.id).at(kSteps).value().at("").size(), kSteps);
 }
 
+TEST_F(WholeStepFiles, NorAreListsThatAreFarSmallerInTheirFiles) {
+  constexpr StepIndex kSteps = 8;
+  const Attribute flags{.texts = std::vector<std::string>(500'000)};
+  for (StepIndex step = 0; step < kSteps; ++step)
+    ASSERT_TRUE(note_attributes(*store, run.id, step, {{"", {{fmt::format("flags{}", step), flags}}}}));
+  size_t lists = 0;
+  ASSERT_TRUE(AttributeHistory(*store, run.id).walk(kSteps, [&](StepIndex /*step*/, const auto& layer) {
+    EXPECT_LE(layer->attributes.at("").size(), 4);
+    lists += layer->attributes.at("").size();
+    return true;
+  }));
+  EXPECT_EQ(lists, kSteps);
+  EXPECT_FALSE(AttributeHistory(*store, run.id, 16 * kMaxAttributeBytes).at(kSteps));
+}
+
 TEST_F(WholeStepFiles, LongAttributesThatAreReplacedInTurnDoNotPileUp) {
   constexpr StepIndex kSteps = 14;
   for (StepIndex step = 0; step < kSteps; ++step) {

@@ -16,6 +16,15 @@ constexpr uint64_t kMostComparedBytes = 2 * kMostMergedBytes;  // A value that l
 // Of an empty file beside each file of changes. Without it, a lost one would bring older values back.
 constexpr const char* kWitnessSuffix = ".written";
 
+uint64_t memory_of(const StepAttributes& all) {
+  uint64_t bytes = 0;
+  for (const auto& [owner, attributes] : all) {
+    bytes += size_in_bytes(attributes) + attributes.size() * sizeof(Attributes::value_type);
+    for (const auto& [name, value] : attributes) bytes += value.texts.size() * sizeof(std::string);
+  }
+  return bytes;
+}
+
 void lay_over(StepAttributes& under, const StepAttributes& over) {
   for (const auto& [owner, attributes] : over) {
     for (const auto& [name, value] : attributes) under[owner][name] = value;
@@ -106,10 +115,11 @@ Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const S
   StepAttributes held;
   AttributeChanges changes;
   uint64_t bytes = 0;
+  const uint64_t most_merged = std::max(kMostMergedBytes, memory_of(given));  // They may replace as many.
   const auto take = [&](StepIndex earlier, const AttributeHistory::Layer& layer) {
     lay_under(held, layer->attributes, is_given);
-    bytes += layer->stored_bytes;
-    bytes <= kMostMergedBytes ? void(layers[earlier] = layer) : changes.earlier.push_back(earlier);
+    bytes += layer->memory;
+    bytes <= most_merged ? void(layers[earlier] = layer) : changes.earlier.push_back(earlier);
     return bytes < kMostComparedBytes;
   };
   const Result<AttributeHistory::Damage> damage =
@@ -178,7 +188,7 @@ Result<> AttributeHistory::load(StepIndex step, Layers& layers) {
   if (!bytes) return fail(bytes.error());
   Result<AttributeChanges> changes = decode_attribute_changes(step, bytes->span());
   if (!changes) return fail(Code::kCorrupt, "{}: {}", key, changes.error().message);
-  changes->stored_bytes = bytes->size();
+  changes->memory = memory_of(changes->attributes);
   layers[step] = std::make_shared<const AttributeChanges>(std::move(*changes));
   return {};
 }
@@ -237,7 +247,7 @@ Result<AttributeHistory::Stack> AttributeHistory::stack_at(StepIndex step) {
   uint64_t bytes = 0;
   const Result<Damage> damage = walk(step, [&](StepIndex earlier, const Layer& layer) {
     layers[earlier] = layer;
-    return (bytes += layer->stored_bytes) <= most_bytes_;
+    return (bytes += layer->memory) <= most_bytes_;
   });
   if (!damage) return fail(damage.error());
   if (bytes > most_bytes_)

@@ -13,7 +13,7 @@ struct AttributeChanges {
   std::vector<StepIndex> earlier;
   StepAttributes attributes;
   MSGPACK_DEFINE(earlier, attributes)
-  uint64_t stored_bytes = 0;  // Of the file that they were read from.
+  uint64_t memory = 0;  // Set if they were read from a file, which may be far smaller.
 
   [[nodiscard]] uint16_t format_version() const;
 };
@@ -33,7 +33,7 @@ Result<StepAttributes> recall_attributes(Store& store, const RunId& run, StepInd
 // Thread-safe. It remembers the files that it read last, since the next step mostly needs the same.
 class AttributeHistory {
  public:
-  // stack_at() and at() fail if they would have to read more than `most_bytes`.
+  // stack_at() and at() fail if the layers would take more than `most_bytes` of memory.
   AttributeHistory(Store& store, RunId run, uint64_t most_bytes = UINT64_MAX)
       : store_(store), run_(std::move(run)), most_bytes_(most_bytes) {}
 
