@@ -90,3 +90,14 @@ The same model then made the changes below, which nobody else has read.
 | Votes that are asked for twice | Restored: prepares and commits must each equal 20 again |
 | 1,200 ranks | **Not restored.** `simulation.starved_ranks` shows late answers every time, but cannot stand in for real processes |
 | Files after expiry | **Not restored** for the one test with a pause and a kill. Six runs left no pack. But a helper that takes over may write one too, so excusing only the paused one could fail now and then |
+
+## The mends for a busy machine
+
+A second reader, who had not written fb91e737, compared its tests with those before it. They were read, and not run against their bugs.
+
+| Test | Verdict |
+|---|---|
+| The page's count of kept steps | As strict on the count. It allows 30 s, not 6, which no document had promised |
+| A signal to the command and then its children | As strict. A trial is repeated only if the test itself took longer than the product's round of 0.5 s, whatever the job heard |
+| A signal for only the command and the job | It asserts the same, and no longer depends on a race to fail |
+| Signals in quick succession | As strict. Each follows as soon as the last was taken, which is mostly sooner than before |
