@@ -15,8 +15,7 @@ Numbers that never recur would need a file outside each run's folder for good, a
 - A link in `.removed/` that is another copy's, with no snapshot or step beside it, bars nothing. Nor do packs that restarted holders have repeated there, if the link is a parking. It moves to `abandoned/`.
 
 **What is left.** If both attempts ran under 0.3.0, their later epochs cannot be told apart.
-If etcd is restored from the abandoned attempt while the run is idle, a link with members can go aside, with packs. That looks like a live ledger whose folder was swapped, so the run is refused until they are deleted. With 150 restores of 30 runs and several of etcd, a tester's script ended with 5 runs refused, twice. Before these fixes it lost blocks of 24.
-A helper that has been cut off since the abandoned attempt also refuses the jobs that ask it.
+What a backup of etcd or a member that is cut off did to such a run has [an entry of its own](restored-run-was-refused.md).
 
 **Tests.** `tests/cli/test_restored_runs.py`, `test_a_helper_that_knows_an_abandoned_attempt_leaves_a_restored_run_alone` and `Chain.AnOpeningOfThisReleaseHasNoEpochWithoutItsId`.
 

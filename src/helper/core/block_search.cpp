@@ -98,7 +98,10 @@ Task<> BlockSearch::search() {
 Task<> BlockSearch::read_ledgers() {
   std::map<StepName, PacksRead> known = std::exchange(stored_, {});
   size_t in_this_turn = 0;
-  const Copies copies = members_.all();
+  // The other copies are of folders that have left the store, with all that was published there.
+  Copies copies;
+  for (const auto& [id, run] : node_.directory.runs())
+    std::ranges::copy(members_.of_run(id), std::back_inserter(copies));
   for (const std::shared_ptr<Member>& member : copies) {
     const std::vector<StepIndex> indexes = member->acceptor().steps_with_votes();
     for (const StepIndex index : indexes) {

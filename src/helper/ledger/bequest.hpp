@@ -10,5 +10,7 @@ namespace tp {
 
 // `copy` is of a decided epoch, is sealed, and has accepted no successor. Blocks.
 Result<> bequeath(Store& store, const HelperId& member, const LedgerPart& copy);
+// What each member has left aside, if anything. Blocks.
+Result<MemberStates> read_bequests(Store& store, const RunId& run, const Epoch& epoch);
 
 }  // namespace tp

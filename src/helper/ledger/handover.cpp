@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/store/step_digests.hpp"
+#include "helper/ledger/bequest.hpp"
 #include "helper/ledger/chain.hpp"
 #include "helper/ledger/look_up.hpp"
 #include "helper/ledger/placement.hpp"
@@ -179,7 +180,14 @@ Task<Result<MergedLedger>> Handover::read_ledger(const Sealed& sealed) {
   if (has_gaps) {  // What the ledger held when it came out of the store, as a member that any other outbids.
     MergedLedger earlier = std::move(ledger).value_or(MergedLedger());
     for (Vote& vote : earlier.votes) vote.ballot = {};
+    // A forgotten member may have drained while the run's folder was away.
+    Result<MemberStates> left = co_await node_.in_store(Lane::kControl, read_bequests, id_, from_);
+    if (!left) co_return fail(left.error());
     MemberStates states = sealed.states;
+    for (size_t i = 0; i < states.size(); ++i) {
+      if ((*left)[i] && (!standings[i] || standings[i] >= Standing::kWiped))
+        states[i] = std::move((*left)[i]);
+    }
     states.emplace_back(
         LedgerState{.published = earlier.published, .votes = earlier.votes, .last = earlier.last});
     ledger = merge_states(states, from_.quorum());
