@@ -39,4 +39,5 @@ An accept is addressed to the incarnation that promised, so a promise need not o
 ## What is left
 
 A ledger of two forks if a drainer's folder is deleted before the store has the link, its id is used again, and the other member returns with an old disk. The model counts that deletion as a bad disk.
+The two then answer just as they would if one had lost its disk and the other had only restarted, and that ledger must go on. Only a drainer that waits for the store could prevent it, and drains are promised while the store is down.
 With three members it holds without that. Forgetting a majority gives up safety on the operator's word, and is not modelled.

@@ -9,3 +9,4 @@
 **Test.** The test of host names in `tests/cli/test_folder_identity.py`. None covers several hosts.
 
 **Cost.** If etcd is lost and a quorum's folders move to other machines, their runs wait 20 s. At first they waited until the old addresses refused connections, and a tester of restores showed that this can be for ever. So a first pool that is wholly silent for longer loses the run to a copy of its folders. A copy of both etcd and the folders, started on other machines while the whole first pool is silent, cannot be told from such a move, and still takes the run.
+`test_a_copy_on_other_machines_leaves_a_silent_pool_its_run` is expected to fail.

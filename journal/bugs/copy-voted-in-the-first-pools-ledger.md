@@ -15,3 +15,6 @@ So a send was still SAVED while the copies of the members were starting. It was 
 
 **Tests.** Three in `tests/cli/test_pool_identity.py` hold the window open: by pausing the copy's etcd, by hanging its members' start, and with a backup. Each got SAVED before its fix.
 A fourth is for the leases. It puts the first pool's leased keys back in the copy's etcd with no lease, so the window stays open however slowly the copy starts.
+
+**What is left.** A rank whose copied pool file names the first pool's seeds speaks to no process of the copy, and has the first pool's key, so nothing can tell it from that pool's own.
+For a rank that does ask the newcomer, the newcomer could withhold its view until it has joined. That was not tried: seeds that cannot join, as while etcd is out of space, would then keep every new job from a pool that works.

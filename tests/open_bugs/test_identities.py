@@ -1,0 +1,92 @@
+"""Stores, pools and folders that pass for others."""
+
+import contextlib
+import json
+import shutil
+import signal
+import time
+
+import tidepool
+from cli.test_folder_identity import cluster, leave_half_built, point_at, send  # noqa: F401
+from cli.test_killed_release import OLD, as_if_moved, killed, resumed, unpacked  # noqa: F401
+from open_bugs.expecting import expect, open_bug
+from support.cluster import SEEDS, Cluster
+from support.processes import wait_until
+from support.small_run import open_run, save
+
+
+def starts(cluster, name):  # noqa: F811
+    """False if the helper exits instead."""
+    cluster.spawn(name)
+    wait_until(lambda: cluster.serves(name) or cluster.processes[name].poll() is not None, 60, name)
+    return cluster.processes[name].poll() is None
+
+
+def migrates(cluster, folders):  # noqa: F811
+    return cluster.run("migrate", *(folders.dir / name for name in OLD), check=False).returncode == 0
+
+
+@open_bug("it looks like a store that was restored from a backup")
+def test_a_killed_pool_gives_no_block_to_an_old_copy_of_its_store(cluster, tmp_path):  # noqa: F811
+    old = shutil.copytree(cluster.store, tmp_path / "old")
+    leave_half_built(cluster)
+    cluster.store.rename(tmp_path / "real")
+    old.rename(cluster.store)
+    cluster.drain(*[name for name in SEEDS if starts(cluster, name)])
+    expect(not any(cluster.store.rglob("*.pack")), "the only copies to stay out of it")
+
+
+@open_bug("it looks like a pool that has moved")
+def test_a_copy_on_other_machines_leaves_a_silent_pool_its_run(cluster, tmp_path):  # noqa: F811
+    with contextlib.closing(Cluster(tmp_path / "copy", copy_of=cluster)) as copy:
+        cluster.start(*SEEDS)
+        save(open_run(cluster.file, run="r"), 0, [0])
+        cluster.signal(signal.SIGSTOP, *SEEDS)
+        for name in SEEDS:
+            shutil.copytree(cluster.dir / name, copy.dir / name)
+        copy.options = dict.fromkeys(SEEDS, ["--advertise", "localhost"])  # Another host, by its name.
+        copy.start(*SEEDS)
+        deadline = time.monotonic() + 120
+        while time.monotonic() < deadline:
+            with contextlib.suppress(tidepool.Unavailable, tidepool.Conflict):
+                expect(send(open_run(copy.file, run="r"), 1) != tidepool.Outcome.SAVED, "no save in the copy")
+
+
+@open_bug("the two pools' stores and etcds can be the same to the byte")
+def test_migrate_refuses_a_killed_pool_with_a_like_run(killed, tmp_path):  # noqa: F811
+    (tmp_path / "other").mkdir()
+    with unpacked(tmp_path / "other", "killed", "e6803db") as other:
+        expect(not migrates(other, killed), "a refusal")
+
+
+@open_bug("nothing that it is given names the last members")
+def test_migrate_notices_that_all_folders_of_a_ledger_are_left_out(resumed):  # noqa: F811
+    as_if_moved(resumed)
+    expect(not migrates(resumed, resumed), "a refusal")
+
+
+@open_bug("a pool gets a new store by the same steps")
+def test_a_helper_with_the_wrong_store_does_not_shut_out_a_stopped_pool(cluster, tmp_path):  # noqa: F811
+    cluster.start(*SEEDS)
+    cluster.drain(*SEEDS)
+    own, other = cluster.store, tmp_path / "other"
+    other.mkdir()
+    (other / ".tidepool-store").write_text("another id")
+    point_at(cluster, other)
+    starts(cluster, "new")
+    point_at(cluster, own)
+    expect(starts(cluster, "s1"), "the helper with the right store to serve")
+
+
+@open_bug("its note stays in the first store")
+def test_status_lists_an_idle_run_that_was_moved_in(cluster, tmp_path):  # noqa: F811
+    with contextlib.closing(Cluster(tmp_path / "first")) as first:
+        first.start(*SEEDS)
+        save(open_run(first.file, run="r"), 0, [0])
+        first.drain(*SEEDS)
+        first.start(*SEEDS)
+        wait_until(lambda: "jet" in json.dumps(first.status()), what="its own pool to list it")
+        first.drain(*SEEDS)
+    (first.store / "jet").rename(cluster.store / "jet")
+    cluster.start(*SEEDS)
+    expect("jet" in json.dumps(cluster.status()), "the run to be listed")
