@@ -79,6 +79,7 @@ def test_a_helper_gives_an_old_rank_its_version_and_tells_the_operator(pool):
         assert answer.read() == b"TIDEPL!" + bytes([VERSION])
     alert, = pool.status()["alerts"]
     assert "an earlier release" in alert and "wire version 1," in alert and alert.endswith(": 127.0.0.1")
-    assert "wire version 1" in (pool.dir / f"logs/{helper['id']}.log").read_text()
+    log = (pool.dir / f"logs/{helper['id']}.log").read_text()
+    assert "warning: refused a program on 127.0.0.1, which speaks wire version 1 " in log
     with running_dashboard(pool.file) as dashboard:
         wait_until(lambda: dashboard.metric("refused_hosts", wire_version="1") == [1])

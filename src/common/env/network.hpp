@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 #include <string>
 
@@ -81,6 +82,8 @@ class Network {
   virtual void revoke(const TokenIds& /*tokens*/) {}
   // A few of the last minute, whichever side connected.
   [[nodiscard]] virtual std::vector<Stranger> strangers() const { return {}; }
+  // Called when one is added to those, which is at most a few times a minute.
+  std::function<void(const Stranger&)> on_new_stranger;
 };
 
 }  // namespace tp

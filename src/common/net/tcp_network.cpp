@@ -1,7 +1,5 @@
 #include "common/net/tcp_network.hpp"
 
-#include <spdlog/spdlog.h>
-
 namespace tp::net {
 namespace {
 
@@ -76,16 +74,13 @@ void TcpNetwork::on_closed(LinkId link, const Error& why) {
   if (handler_ != nullptr) handler_->on_closed(link, why);
 }
 
-// Anyone can pose as one, so the log gets only a few lines a minute.
+// Anyone can pose as one, so only a few are kept.
 void TcpNetwork::on_stranger(const Stranger& peer) {
   const Instant now = reactor_.now();
   std::erase_if(strangers_, [&](const auto& known) { return now - known.second > kStrangersLast; });
   const std::pair key(peer.host, peer.wire_version);
   if (!strangers_.contains(key) && strangers_.size() == kMostStrangers) return;
-  if (strangers_.insert_or_assign(key, now).second && listener_) {
-    spdlog::warn("refused a program on {}, which speaks wire version {} and this helper version {}",
-                 peer.host, peer.wire_version, kWireVersion);
-  }
+  if (strangers_.insert_or_assign(key, now).second && on_new_stranger) on_new_stranger(peer);
 }
 
 std::vector<Stranger> TcpNetwork::strangers() const {

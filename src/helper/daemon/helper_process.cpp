@@ -12,6 +12,7 @@
 #include "common/async/task.hpp"
 #include "common/base/machine.hpp"
 #include "common/base/memory_reserve.hpp"
+#include "common/env/wire_version.hpp"
 #include "common/net/event_loop.hpp"
 #include "helper/daemon/addresses.hpp"
 #include "helper/daemon/append_desk.hpp"
@@ -86,6 +87,10 @@ Result<std::unique_ptr<Network>> listen(EventLoop& loop, const PoolFile& pool, c
   if (!listening) return fail(listening.error());
   const uint16_t port = plan->advertised_port != 0 ? plan->advertised_port : listening->port;
   advertised = fmt::format("{}:{}", plan->advertised_host, port);
+  listening->network->on_new_stranger = [](const Stranger& peer) {
+    spdlog::warn("refused a program on {}, which speaks wire version {} and this helper version {}",
+                 peer.host, peer.wire_version, kWireVersion);
+  };
   return std::move(listening->network);
 }
 
