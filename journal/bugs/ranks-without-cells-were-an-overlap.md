@@ -11,3 +11,7 @@ steps. After an upgrade they were saved and then refused for ever.
 published in 0.7 s, and held up another run's steps by 0.2 s at most.
 
 **Test.** `test_any_number_of_ranks_without_a_cell_may_give_one_node`. It replaces the case that required 65 equal boxes to be refused.
+
+**What is left.** The tester of this fix found that ranks without a cell at the domain's last node are still an overlap, as in release 0.3.0. A box keeps its
+last layer there, so two boxes own it. Without holes, the check cannot just excuse them: readers and statistics rely on stored boxes being disjoint, and a
+writer cannot know whether its neighbour gives that node. No fix was tried. `test_the_last_ranks_may_have_no_cell` is expected to fail.
