@@ -101,3 +101,12 @@ A second reader, who had not written fb91e737, compared its tests with those bef
 | A signal to the command and then its children | As strict. A trial is repeated only if the test itself took longer than the product's round of 0.5 s, whatever the job heard |
 | A signal for only the command and the job | It asserts the same, and no longer depends on a race to fail |
 | Signals in quick succession | As strict. Each follows as soon as the last was taken, which is mostly sooner than before |
+
+It also read these changes by others, and did not run them.
+
+| Change | Verdict |
+|---|---|
+| Journals that cannot be read (7dffa0a2) | Stricter, and restored. The error now lasts, sends must get BUSY meanwhile, and the drain must fail |
+| Helpers under a limit on memory (7dffa0a2) | Stricter. A new case gives a burst 10 MiB again, and no helper may end. That burst need only be saved once they have more |
+| A disk that takes no write (8f44514d) | Stricter: two more faults, and the alert must be there with no further send. It is waited for, so an alert that comes and goes could pass |
+| A heap of equal nodal boxes (794e6be6) | The old case required a refusal of steps that 0.3.0 published, so it was wrong. Different boxes are still refused at 65. **No test bounds the time** that many equal boxes take, which was the first bug: the new case has only 600 |

@@ -53,6 +53,7 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
   endfunction()
   expect_failure(jam one_fault_leaves_no_doubt --seeds 3 --dense-jam)
   expect_failure(long_tail fault_adds_under_two_seconds --seeds 20 --most-failures 1 --long-tail)
+  expect_failure(full_link fault_adds_under_two_seconds --seeds 400 --most-failures 1 --full-link)
   expect_failure(starved_ranks send_is_answered_in_two_seconds --seeds 2 --starved-ranks)
   expect_failure(starved_pool starved_pool_gets_on --seeds 2 --starved-pool)
   # With 320 ranks about one seed in 50 shows it. Without their slow start, one in three would.

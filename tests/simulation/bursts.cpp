@@ -42,6 +42,16 @@ Task<> finish(Scene& scene) {
   scene.scheduler.stop();
 }
 
+// For an open bug: the fault may add up to a ceiling until the end, so that the other checks are made.
+Task<> finish_late(Scene& scene, bool with_fault) {
+  if (with_fault) scene.answers.most_stall = 10s;
+  Ending ending(scene);
+  co_await ending.every_send_ends(60s);
+  const Duration added = with_fault ? scene.answers.longest_stall() : 0s;
+  scene.scheduler.require(added <= 2s, "fault_adds_under_two_seconds", "it added {} ms", to_ms(added));
+  scene.scheduler.stop();
+}
+
 void slow_a_link(Scene& scene, Site& site) {
   Random& random = scene.random;
   const uint64_t kind = random.below(3);
@@ -155,15 +165,20 @@ Task<> play_long_tail(Scene& scene, bool with_fault) {
       plan_load(scene.history, {{"tail", "0"}, 732, 64, 2, kBurstAt, kBurstAt * 3 / 4, 0.2});
   for (RankPlan& rank : ranks) rank = {rank.run, Encode::kHelper, true, rank.threads};
   co_await warm_up(scene, kHelpers + (with_fault ? 1 : 0), std::move(ranks), 60ms);
-  if (with_fault) {
-    scene.random.pick(scene.cluster.hosts).site.link_delay = 200ms;
-    scene.answers.most_stall = 10s;  // The ceiling of the bug.
-  }
-  Ending ending(scene);
-  co_await ending.every_send_ends(60s);
-  const Duration added = with_fault ? scene.answers.longest_stall() : 0s;
-  scene.scheduler.require(added <= 2s, "fault_adds_under_two_seconds", "it added {} ms", to_ms(added));
-  scene.scheduler.stop();
+  if (with_fault) scene.random.pick(scene.cluster.hosts).site.link_delay = 200ms;
+  co_await finish_late(scene, with_fault);
+}
+
+Task<> play_full_link(Scene& scene, bool with_fault) {
+  constexpr uint32_t kRanks = 64;
+  scene.seating = {kRanks, 0, 50e6};
+  std::vector<RankPlan> ranks = plan_load(scene.history, {{"full", "0"}, kRanks, 768, 1});
+  for (RankPlan& rank : ranks) rank = {rank.run, Encode::kRank, false, rank.threads};
+  for (int i = 0; i < (with_fault ? 4 : 3); ++i) scene.cluster.add(i);
+  co_await sleep(scene.loop, 500ms);
+  if (with_fault) scene.cluster.hosts.back().site.link_bytes_per_second = 1.1e6;
+  scene.add_ranks(std::move(ranks));
+  co_await finish_late(scene, with_fault);
 }
 
 Task<> play_shrink(Scene& scene, bool with_fault) {

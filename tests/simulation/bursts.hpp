@@ -23,6 +23,8 @@ using ComparedPlot = Task<> (*)(Scene& scene, bool with_fault);
 Task<> play_long_queue(Scene& scene, bool with_fault);
 // The same with raw blocks from private uplinks, whose ranks change them after BUSY. It shows an open bug.
 Task<> play_long_tail(Scene& scene, bool with_fault);
+// New private uplinks fill their machine's link, and one helper's is narrow. It shows an open bug too.
+Task<> play_full_link(Scene& scene, bool with_fault);
 // Most of a briefly saturated pool drains, and one of those that stay is cut off.
 Task<> play_shrink(Scene& scene, bool with_fault);
 // One run overloads the pool while small runs send beside it, and one helper is slow.

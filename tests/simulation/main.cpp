@@ -62,6 +62,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kDark, "--dark", "The pool moves or shrinks, and the machines that ranks know are switched off"},
     {Plot::kSlowMount, "--slow-mount", "Steps queue behind an assembler whose mount of the store is slow"},
     {Plot::kLongTail, "--long-tail", "A long queue of ranks that change their bytes after each BUSY"},
+    {Plot::kFullLink, "--full-link", "Private uplinks fill their link, with and without a slow helper"},
     {Plot::kStarvedRanks, "--starved-ranks", "A burst from ranks that share one slow core"},
     {Plot::kStarvedPool, "--starved-pool", "A burst from private uplinks to helpers with slow cores"},
 });

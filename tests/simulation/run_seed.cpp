@@ -153,6 +153,7 @@ Task<> play_refill(Scene& scene) {
 ComparedPlot compared_plot(Plot plot) {
   if (plot == Plot::kLongQueue) return play_long_queue;
   if (plot == Plot::kLongTail) return play_long_tail;
+  if (plot == Plot::kFullLink) return play_full_link;
   if (plot == Plot::kShrink) return play_shrink;
   if (plot == Plot::kHog) return play_hog;
   if (plot == Plot::kLostUplink) return play_lost_uplink;

@@ -45,6 +45,7 @@ enum class Plot : uint8_t {
   kWhole,
   kSlowMount,
   kLongTail,
+  kFullLink,
   kStarvedRanks,
   kStarvedPool,
 };
