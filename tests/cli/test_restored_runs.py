@@ -143,18 +143,11 @@ def test_its_members_restart_while_the_folder_is_away(cluster):
     assert_published(cluster.store, [0, 1, 2])
 
 
-@pytest.mark.parametrize("folder", ["in place", "away"])
-def test_a_crashed_member_restarts_before_the_run_is_opened(cluster, folder):
+def test_a_crashed_member_restarts_before_the_run_is_opened(cluster):
     member = abandon_beside(cluster, signal.SIGKILL)
-    if folder == "away":  # Only then does it put the link that it hears of aside.
-        away = (cluster.store / "jet/r").rename(cluster.dir / "away")
-        cluster.start(member)
-        wait_until(lambda: any(cluster.store.glob(".removed/*/jet/r/*/*")), what="a link that is aside")
-        away.rename(cluster.store / "jet/r")
-    else:
-        cluster.shim.set(Call.OPEN, "jet/r/epochs")  # It only counts.
-        cluster.start(member)
-        cluster.shim.await_strike()
+    cluster.shim.set(Call.OPEN, "jet/r/epochs")  # It only counts.
+    cluster.start(member)
+    cluster.shim.await_strike()
     run_job(cluster, 1)
     assert_published(cluster.store, [0, 1])
 

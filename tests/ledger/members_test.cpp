@@ -301,5 +301,11 @@ TEST_F(RestoredRun, OnlyAWitnessPutsALinkWithMembersAside) {
   EXPECT_TRUE(is_aside(at_work));
 }
 
+TEST_F(RestoredRun, AnAbandonedLinkThatIsAsideBarsNothingByItself) {
+  ASSERT_TRUE(record_epoch(files, run, abandoned));
+  ASSERT_TRUE(has_file(files, aside(run, layout::epoch(run, abandoned.number))).value());
+  EXPECT_EQ(recall_run(files, run, {}).value().ledger.id, entry.ledger.id);
+}
+
 }  // namespace
 }  // namespace tp
