@@ -293,6 +293,19 @@ with adios2.Stream(adios.declare_io("output"), "{name}.bp", "{mode}", world) as 
     assert [timeline[number]["n"][0] for number in timeline.steps()] == values
 
 
+@pytest.mark.parametrize("name, killed, mode, values", [("stale", {}, "a", [1, 2]),
+                                                        ("stale-anew", {"adios2_mode": "Write"}, "w", [2])])
+def test_and_one_that_was_killed_before_its_first_step(site, name, killed, mode, values):
+    with tidepool.connect(site.pool.file) as pool:
+        pool.open(name, "case", writer=0, writers=1, attributes=killed)
+    site.use_pool(Run="case.2")
+    site.python(WRITE + f"write('{name}.bp', 'w', 1)")
+    site.use_pool(Run="case")
+    site.python(WRITE + f"write('{name}.bp', '{mode}', 2)")
+    timeline = tidepool.results(site.pool.store).timeline(name)
+    assert [timeline[number]["n"][...] for number in timeline.steps()] == values
+
+
 @open_bug("a run that was left open on purpose looks the same")
 def test_also_if_its_runs_are_left_open(site):
     steps = steps_after_kills(site, "left", 2, Finish="false")

@@ -261,6 +261,20 @@ def test_a_wrong_resend_does_not_take_the_next_step_with_it(shared_pool, connect
     assert (list(series.steps), list(series.values)) == ([10, 20, 30, 40], [1, 1, 30, 1])
 
 
+@pytest.mark.xfail(strict=True, raises=tidepool.Conflict, reason="a row of steps with a resend cannot move")
+def test_an_overtaken_connection_may_send_a_step_twice(shared_pool, connection):
+    early = connection.open("twice-over", writer=0, writers=1)
+    with tidepool.connect(shared_pool.file) as other:
+        sim = other.open("twice-over", writer=0, writers=1)
+        for number in 1, 2, 3:
+            write(sim, number, ONES)
+    with paused(shared_pool):
+        for number in 2, 2, 3:
+            with early.step(number) as step:
+                step.put("u", ONES)
+    early.flush()
+
+
 @pytest.mark.xfail(strict=True, raises=tidepool.Conflict, reason="its saved parts have the place in them")
 def test_also_if_another_program_has_overtaken_it(shared_pool, connection):
     early = connection.open("programs", "r", writer=0, writers=1)
