@@ -34,3 +34,12 @@ Leaving a helper after one long wait was rejected: a step with one large pack wo
 **Tests.** `AskingHolders.*`, on the simulated clock.
 
 **Cost.** That helper's records of up to 24 steps may be written twice.
+
+## Still open
+
+A tester of that fix found two more cases, which the code before it had too. Nothing is lost in either, and no fix has been tried.
+
+**Steps with one packer.** A lag counts only beside other packers of the same step. With 16 runs of one writer each, publishing was up to 30 s behind after 40 s.
+A fix would compare helpers across steps, and must not take a large pack for a slow mount. `AskingHolders.ExpectedFailureSoDoStepsThatHaveNoOtherPacker` is expected to fail.
+
+**Windows.** A run's visitor changes only after a failure, and a slow visit never fails. Of eight runs, some still lacked windows 40 s after their end, in three tries of four. That depends on a hash, and has no test yet.

@@ -1,5 +1,6 @@
 // Whom an assembler asks for its steps' blocks, and how long it waits, if a holder is slow or fails.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/async/heartbeat.hpp"
 #include "helper/publish/collector.hpp"
@@ -46,7 +47,7 @@ class AskingHolders : public ::testing::Test {
 
   Task<> collect(StepIndex step) {
     std::vector<Vote> votes;
-    for (Slot slot = 0; slot < kHelpers; ++slot) {
+    for (Slot slot = 0; slot < packers; ++slot) {
       Holders holders{helpers[slot].node.self.incarnation};
       const Incarnation next = helpers[(slot + 1) % kHelpers].node.self.incarnation;
       holders.push_back(second_holders_have_left ? Incarnation{99} : next);
@@ -71,6 +72,7 @@ class AskingHolders : public ::testing::Test {
   FakeNode assembler{world, kHelpers};
   Flusher flusher{assembler.node, 1000};
   std::array<Duration, kHelpers> pace{kSlow, 5ms, 5ms};
+  size_t packers = kHelpers;
   bool second_holders_have_left = false;
   std::optional<size_t> failing;
   StepIndex next_step = 0;
@@ -91,6 +93,16 @@ TEST_F(AskingHolders, AlsoIfTheNewsOfItComesFromElsewhere) {
   flusher.pass_over(helpers[0].node.self.id);
   wait(1s);
   EXPECT_EQ(collected, 1);
+}
+
+TEST_F(AskingHolders, ExpectedFailureSoDoStepsThatHaveNoOtherPacker) {
+  packers = 1;
+  begin(24);
+  wait(2 * kSlow);
+  ASSERT_EQ(collected, 24);
+  begin(24);
+  wait(kSlow / 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(collected, 48), "collected");
 }
 
 TEST_F(AskingHolders, ALaggardIsAwaitedForBlocksThatNoOtherHas) {
