@@ -110,3 +110,13 @@ It also read these changes by others, and did not run them.
 | Helpers under a limit on memory (7dffa0a2) | Stricter. A new case gives a burst 10 MiB again, and no helper may end. That burst need only be saved once they have more |
 | A disk that takes no write (8f44514d) | Stricter: two more faults, and the alert must be there with no further send. It is waited for, so an alert that comes and goes could pass |
 | A heap of equal nodal boxes (794e6be6) | The old case required a refusal of steps that 0.3.0 published, so it was wrong. Different boxes are still refused at 65. **No test bounds the time** that many equal boxes take, which was the first bug: the new case has only 600 |
+
+## Tombstones and restored runs, read again
+
+A reader who had written none of 0c6dd022, 53abc16e and 8376e54b compared their checks with those before them, and ran none.
+
+| Check | Verdict |
+|---|---|
+| The excuse for a tombstone | Stricter for a slow or shaky etcd. **A little weaker in one case:** one error for a write of the entry excuses any later drain of that process, even with etcd well again |
+| `test_restored_runs.py` keeps its run from going idle by failing one read | As strict. Only the set-up differs |
+| `test_a_crashed_member_restarts_before_the_run_is_opened` | **Weaker.** It asserts the same, but no link is aside any more, and any helper's look ends its wait. A unit test has the link, with no packs. The case with the folder away was removed because the system [fails it now and then](bugs/restored-run-was-refused.md), which is listed as open |
