@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "helper/setup/helper_folder.hpp"
 #include "net/real_loop.hpp"
 #include "operator/local/launcher.hpp"
 #include "operator/local/waiting.hpp"
@@ -46,21 +47,31 @@ TEST_F(ProcessTest, AStoppedProcessIsResumed) {
   EXPECT_FALSE(is_paused(pid));
 }
 
-TEST_F(ProcessTest, OneThatATracerHoldsGetsNoSignal) {
-  const std::string lock = folder.path / kLockName;
+// The signal that a traced holder gets from resume_holder(), or 0.
+int signal_for_traced_holder(const std::filesystem::path& folder, HelperPhase phase) {
   const pid_t pid = fork();
   if (pid == 0) {
-    if (take_lock(lock.c_str()) && ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) == 0) raise(SIGSTOP);
+    if (!take_lock((folder / kLockName).c_str())) _exit(1);
+    announce_phase(folder, phase);
+    if (ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) == 0) raise(SIGSTOP);
     _exit(0);
   }
   int status = 0;
-  ASSERT_EQ(waitpid(pid, &status, 0), pid);
-  ASSERT_TRUE(is_paused(pid));
+  waitpid(pid, &status, 0);
+  EXPECT_TRUE(is_paused(pid));
 
-  resume_holder(folder.path);
-  ASSERT_EQ(ptrace(PTRACE_CONT, pid, nullptr, nullptr), 0);
-  ASSERT_EQ(waitpid(pid, &status, 0), pid);
-  EXPECT_TRUE(WIFEXITED(status)) << "it got signal " << WSTOPSIG(status);
+  resume_holder(folder);
+  ptrace(PTRACE_CONT, pid, nullptr, nullptr);
+  waitpid(pid, &status, 0);
+  if (!WIFSTOPPED(status)) return 0;
+  kill(pid, SIGKILL);
+  waitpid(pid, nullptr, 0);
+  return WSTOPSIG(status);
+}
+
+TEST_F(ProcessTest, ATracedHelperIsResumedOnlyUntilItHasDrained) {
+  EXPECT_EQ(signal_for_traced_holder(folder.path, HelperPhase::kDraining), SIGCONT);
+  EXPECT_EQ(signal_for_traced_holder(folder.path, HelperPhase::kDrained), 0);
 }
 
 TEST_F(ProcessTest, AKilledProcessIsGoneAtOnce) {

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "helper/setup/helper_folder.hpp"
 #include "operator/local/waiting.hpp"
 
 namespace tp::local {
@@ -29,7 +30,10 @@ void signal_holder(const fs::path& folder, int signal) {
 
 void resume_holder(const fs::path& folder) {
   const std::optional<pid_t> pid = folder_holder(folder);
-  if (pid && is_stopped_by_signal(*pid)) signal_holder(folder, SIGCONT);
+  if (!pid || !is_paused(*pid)) return;
+  // The phase is read last, so that a stop at the exit is never paired with an earlier phase.
+  if (is_stopped_by_signal(*pid) || inspect_helper_folder(folder).phase != HelperPhase::kDrained)
+    signal_holder(folder, SIGCONT);
 }
 
 void kill_holders(const std::vector<fs::path>& folders) {

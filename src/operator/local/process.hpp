@@ -18,8 +18,8 @@ void signal_if(pid_t pid, int signal, const std::function<bool()>& is_meant);
 // Does nothing if no process has the lock.
 void signal_holder(const std::filesystem::path& folder, int signal);
 
-// Continues a holder that a signal has stopped. One that a tracer holds is left to it: SIGCONT would not free
-// that one, and would cancel the stop of another thread, for which the tracer then waits for ever.
+// Continues a paused holder, but not one that has drained and is held by a tracer, such as a leak check at
+// its exit. SIGCONT would cancel the stop of another thread, for which that tracer then waits for ever.
 void resume_holder(const std::filesystem::path& folder);
 
 // Sends SIGKILL, and waits a few seconds at most for the holders to end.
