@@ -10,7 +10,7 @@ All four causes begin with a helper that still goes by an [abandoned attempt](ab
 | A member remembered the abandoned parking, epoch 8. It took an offer to open the restored folder as epoch 3, retired it at once as outdated, and still said yes. The store then took the link, and two of its three members had nothing. A trace of each copy's life showed this | A member refuses an offer to open that has not outlived its install. The driver tries again, and that memory ends within 5 s |
 | `let_go` dropped copies on a verdict "removed" that was about another opening, or was out of date. It dropped those with no votes, and in a drainer all. That was our first guess for the wait. It is real, as unit tests show, but the wait came back after it was fixed | Each copy is dropped only once the store has been asked about its own opening |
 | A backup of etcd named an abandoned epoch. Helpers that had only heard of it put its link aside. Beside the packs that restarted holders repeat there, that looks like a ledger at work whose folder was swapped | Only a helper with that epoch's votes, or one that has not restarted, puts a link with members aside while another copy of the folder is in place |
-| `open` refused a job on its directory's word alone | It first has etcd confirm the entry, and asks the members. Otherwise the job tries another helper. The first attempt did so only where a reader says "earlier copy", and missed the look that goes by the helper's own opening |
+| `open` refused a job on its directory's word alone | It first has etcd confirm the entry, and asks the members. Otherwise the job tries another helper. The first attempt did so only where a reader says "earlier copy", and missed the look that goes by the helper's own opening. The second took a parked entry as confirmed, so a member that had just woken still refused jobs for 2 s, as the tester of the fix found. A parking now gives way too |
 
 **Was anything lost?** Not by the wait: a copy that has voted is no offer, so a quorum keeps each saved block. The drainer's case in `let_go` could have dropped votes. It was seen only in a unit test.
 

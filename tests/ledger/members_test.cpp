@@ -257,6 +257,13 @@ TEST_F(RestoredRun, AnOfferThatAnAbandonedParkingEndsIsRefused) {
   EXPECT_TRUE(members.find(run, request.ledger.epoch.id));
 }
 
+TEST_F(RestoredRun, AnAbandonedParkingIsNotConfirmed) {
+  node.directory.learn({.declaration = entry.declaration, .ledger = parking_of(abandoned)});
+  store.is_misled = true;
+  EXPECT_TRUE(await(confirm_entry(node, members, node.directory.run(run))));
+  EXPECT_FALSE(node.directory.run(run));
+}
+
 TEST_F(RestoredRun, ALateLookDropsNeitherAnOfferNorAnEmptyCopy) {
   ASSERT_TRUE(ask(offer(own)));
   EXPECT_EQ(look_up_misled().error().code, Code::kClosed);

@@ -262,7 +262,6 @@ Task<Result<>> confirm_entry(Node& node, Members& members, RunRef known) {
   const Result<KvOutcome> outcome = co_await node.transact(same);
   if (!outcome || !outcome->won)
     co_return fail(Code::kUnavailable, "etcd has yet to confirm that the pool has {}", to_string(run));
-  if (known->ledger.parked()) co_return Result<>();
   const Result<> current = co_await look_up(node, members, run);
   co_return current || is_removal(current.error()) ? Result<>() : current;
 }

@@ -1,0 +1,10 @@
+# A woken member wedges a restored run
+
+**Found by** the tester of the fixes for restores. A member was paused while it recorded a parking. The run left `status` and was restored in place. The member woke, and wrote link 4 into a folder that has links 1 and 2, and no snapshot 4.
+`open` works, and every send is BUSY, also after a restart of the pool. A hung mount of the store can do the same. Once in about 150 random stories, a paused driver's opening landed there instead. It is older than [those fixes](restored-run-was-refused.md).
+
+**Cause,** from reading the code. `record_link` asks whose folder it is before it holds that folder. The check at the write goes by the opening in the helper's directory, and there is none once the run has left. `create_epoch` relies on the same check.
+
+**Not fixed, and not tried.** In a folder store, both could ask again once they hold the folder. That takes further reads for each link, and a bucket has no folder to hold.
+
+**Test.** None. The tester's script picks the instant of the pause by counting reads after a wait, and takes up to two tries.
