@@ -1,0 +1,12 @@
+# A late assembler spoils a restored run
+
+**Found by** the tester of the fixes for restores. An assembler's mount of the store hung during a step. Others took over, the run left `status`, and it was restored in place. A new job saved a block of that step.
+When the mount came back, the old assembler created the abandoned attempt's manifest in the restored folder. The new block's pack was deleted, and the step read as damaged. If the mount hangs a little later, the old assembler deletes that pack itself, and the step is never published.
+It is older than [those fixes](restored-run-was-refused.md).
+
+**Cause,** from reading the code. A restored folder has the run's uid, so the only fence is `StoreGate::check_copy`. That goes by the opening which the helper's directory has at a piece of work's first check, and not by that of the epoch whose work it is.
+While the mount hangs, the directory forgets the run or learns the new opening. [A late link](woken-member-wedges-a-restored-run.md) gets in the same way.
+
+**Not fixed, and not tried.** Each piece of work should carry its epoch's opening from where it is begun. Until then, restore a run only while no helper is paused or has a hung mount.
+
+**Test.** None. The tester's script hangs the mount after a given number of calls, and showed it in 14 of 21 tries.
