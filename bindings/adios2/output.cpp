@@ -52,19 +52,14 @@ std::optional<int64_t> end_of_later_runs(const Output::History& history,
 
 // Nothing if the run belongs to an earlier opening, in which this process had no part.
 std::optional<tidepool::Simulation> join(const tidepool::Pool& pool, tidepool::Declaration run,
-                                         const Settings& settings, bool appends) {
-  const bool supersedes = settings.finishes && (!appends || settings.kept_of(INT64_MAX) < INT64_MAX);
-  // A run that a program has left open may be opened in either mode, but an append's does not begin at step
-  // 0.
+                                         bool appends) {
+  // A run that a program has left open may be opened in either mode.
   for (const bool is_marked : {!appends, appends}) {
-    if (!is_marked && !appends && settings.finishes) break;
     run.attributes = is_marked ? tidepool::Attributes{{kModeAttribute, "Write"}} : tidepool::Attributes();
     try {
       const tidepool::Simulation simulation = pool.open(run);
       if (tidepool_engine_was_finished(simulation.handle())) return std::nullopt;
-      // Of several ranks, only some may have steps there, and all must choose alike.
-      tidepool::check(
-          tidepool_engine_leave_if_superseded(simulation.handle(), supersedes && run.writers == 1));
+      tidepool::check(tidepool_engine_leave_if_superseded(simulation.handle()));
       return simulation;
     } catch (const tidepool::Error& error) {
       if (error.status() != TIDEPOOL_CONFLICT && error.status() != TIDEPOOL_CLOSED) throw;
@@ -113,7 +108,7 @@ void open_run(Output::History& history, const Settings& settings, const Opening&
                                                                  .run = count == 1 ? settings.run : run,
                                                                  .writer = opening.rank,
                                                                  .writers = opening.ranks},
-                                                                settings, appends);
+                                                                appends);
     if (!simulation) continue;
     const bool keeps_steps = appends && settings.append_after != 0;
     history.next_step =

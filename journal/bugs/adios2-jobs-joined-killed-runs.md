@@ -7,12 +7,19 @@ Its restart with `AppendAfterSteps` got a conflict. And after a killed append, e
 
 **Cause.** Each joined the first run that was open and had its number of writers.
 
-**Fix.** Any job passes over a superseded run. With `Finish=true`, a job of one rank also passes over a run whose steps it would replace, since it has no peer to agree with.
-One of any size that writes anew passes over a run that an append declared, which all its ranks see alike.
+**Fix.** A job of one rank too passes over a run that has its steps, if a later run has published any.
 
-**A bug that this caused.** Its tester killed an append in its first step. A job that wrote anew passed that run over, and the next append joined it, out of readers' sight: only a run with steps was checked.
-A job of one rank now always checks. One of several cannot, since its peers may have joined that run and gone on to a later one. That is left for [a kill in the first step](append-after-a-kill-shifted-a-rank.md), if the job writes anew or has `Finish=false`.
+**Test.** `test_a_job_of_one_rank_passes_over_a_superseded_run`.
 
-**Tests.** `test_a_job_passes_over_an_open_run_that_cannot_take_its_steps` and `test_and_one_that_was_killed_before_its_first_step`.
+**Cost.** One more call if a job of one rank joins a run that has steps.
 
-**Cost.** One more call for each run that a job of one rank opens. A killed run that is passed over stays open until `tidepool close`.
+**Two further fixes were undone.** Testers broke both.
+
+| Attempt | What it caused |
+|---|---|
+| A job passes over a run whose steps it would replace | It ended the errors. But if that job died in its first step, the next append joined the older run, and an ADIOS2 reader got no step and no end. Or the append joined a stepless run that was superseded. An error is better than either |
+| A job of one rank checks every run that it opens, also a stepless one | One damaged declaration of an old run failed every later job of that simulation |
+
+**Left.** The errors: close the killed run first, or leave `Run` out. A job also joins a superseded run that has no step, or whose successor's steps are saved and not yet published, and the timeline then lacks its steps.
+A whole fix would have the pool give each opening a run that is newer than all others. That has not been built.
+`test_a_job_passes_over_an_open_run_that_cannot_take_its_steps` and `test_and_one_that_was_killed_before_its_first_step` are expected to fail.

@@ -15,7 +15,7 @@
 **Cost.** Two or three more calls at a process's first append.
 
 **Left.** With `Finish=false`, programs go on with one open run on purpose, and a job that died in its first step leaves no complete one. A rank cannot tell its living peers' endings from a dead job's.
-A job of several ranks that writes anew still joins a killed run that is the newest and was written anew too, and gets an error unless it repeats that run's steps.
+A job that writes anew still joins a killed run that is the newest, and gets an error unless it repeats that run's steps.
 `test_also_if_its_runs_are_left_open` is expected to fail.
 
 **An attempt for `Finish=false` failed.** With the fix applied to those jobs too, that test passed. But a program in which ranks 0 and 1 append, and then ranks 0 and 2, lost its second step.

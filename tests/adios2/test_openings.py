@@ -271,12 +271,7 @@ with adios2.Stream(adios.declare_io("output"), "killed.bp", "w", MPI.COMM_WORLD)
     assert [values.tolist() for values in values_in(site, "killed", 0)] == [[9, 9]]
 
 
-@pytest.mark.parametrize("name, jobs, values", [
-    ("superseded", [(1, "w", {"Finish": "false"}), (2, "a", {}), (1, "a", {})], [0, 1, 10, 11, 20, 21]),
-    ("rewound", [(1, "w", {"Finish": "false"}), (1, "a", {"AppendAfterSteps": 1})], [0, 10, 11]),
-    ("rewritten", [(1, "w", {"Finish": "false"}), (1, "w", {})], [10, 11]),
-    ("begun-anew", [(2, "w", {}), (2, "a", {"Finish": "false"}), (2, "w", {})], [20, 21])])
-def test_a_job_passes_over_an_open_run_that_cannot_take_its_steps(site, name, jobs, values):
+def timeline_after(site, name, jobs):
     """`Finish=false` leaves a run as a kill does."""
     for job, (ranks, mode, parameters) in enumerate(jobs):
         site.use_pool(Run="case", **parameters)
@@ -288,11 +283,25 @@ with adios2.Stream(adios.declare_io("output"), "{name}.bp", "{mode}", world) as 
     for number in 0, 1:
         file.begin_step()
         file.write("n", np.array([{10 * job} + number]), [world.size], [world.rank], [1])
-        file.end_step()""", ranks=ranks)
+        file.end_step()""", ranks=ranks, check=job < len(jobs) - 1)
     timeline = tidepool.results(site.pool.store).timeline(name)
-    assert [timeline[number]["n"][0] for number in timeline.steps()] == values
+    return [timeline[number]["n"][0] for number in timeline.steps()]
 
 
+def test_a_job_of_one_rank_passes_over_a_superseded_run(site):
+    jobs = [(1, "w", {"Finish": "false"}), (2, "a", {}), (1, "a", {})]
+    assert timeline_after(site, "superseded", jobs) == [0, 1, 10, 11, 20, 21]
+
+
+@open_bug("it joins the newest run if that is open")
+@pytest.mark.parametrize("name, jobs, values", [
+    ("rewound", [(1, "w", {"Finish": "false"}), (1, "a", {"AppendAfterSteps": 1})], [0, 10, 11]),
+    ("rewritten", [(1, "w", {"Finish": "false"}), (1, "w", {})], [10, 11])])
+def test_a_job_passes_over_an_open_run_that_cannot_take_its_steps(site, name, jobs, values):
+    expect(timeline_after(site, name, jobs) == values, "it has joined the killed run")
+
+
+@open_bug("only a run with steps is checked")
 @pytest.mark.parametrize("name, killed, mode, values", [("stale", {}, "a", [1, 2]),
                                                         ("stale-anew", {"adios2_mode": "Write"}, "w", [2])])
 def test_and_one_that_was_killed_before_its_first_step(site, name, killed, mode, values):
@@ -303,7 +312,7 @@ def test_and_one_that_was_killed_before_its_first_step(site, name, killed, mode,
     site.use_pool(Run="case")
     site.python(WRITE + f"write('{name}.bp', '{mode}', 2)")
     timeline = tidepool.results(site.pool.store).timeline(name)
-    assert [timeline[number]["n"][...] for number in timeline.steps()] == values
+    expect([timeline[number]["n"][...] for number in timeline.steps()] == values, "its step is superseded")
 
 
 @open_bug("a run that was left open on purpose looks the same")

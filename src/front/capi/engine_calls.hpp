@@ -16,9 +16,8 @@ TIDEPOOL_API tidepool_status tidepool_engine_last_run(tidepool_pool* pool, const
 // Whether the run was finished before it was opened.
 TIDEPOOL_API bool tidepool_engine_was_finished(const tidepool_sim* sim);
 
-// TIDEPOOL_CLOSED if an earlier job has left the run open, and a later run has steps or `is_about_to_be`. It
-// is then given up.
-TIDEPOOL_API tidepool_status tidepool_engine_leave_if_superseded(tidepool_sim* sim, bool is_about_to_be);
+// TIDEPOOL_CLOSED if an earlier job has left the run open, and a later run has steps. It is then given up.
+TIDEPOOL_API tidepool_status tidepool_engine_leave_if_superseded(tidepool_sim* sim);
 
 // As tidepool_step_after_saved(), of the runs that are newer than `run`. TIDEPOOL_NOT_FOUND if they have no
 // step, and TIDEPOOL_TIMEOUT if the pool has not listed them within `seconds`. Zero means `open_timeout`.

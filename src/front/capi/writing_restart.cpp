@@ -93,17 +93,13 @@ tidepool_status tidepool_engine_step_after(tidepool_sim* sim, const char* run, d
   });
 }
 
-tidepool_status tidepool_engine_leave_if_superseded(tidepool_sim* sim, bool is_about_to_be) {
+tidepool_status tidepool_engine_leave_if_superseded(tidepool_sim* sim) {
   return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) -> tp::Result<> {
-    const bool has_steps = writer.has_ended_steps(sim->run);
-    // Its peers may be in this run, and have gone on to a later one.
-    if (!has_steps && sim->run.declaration.writers > 1) return {};
+    if (!writer.has_ended_steps(sim->run)) return {};
     const tp::RunId& id = sim->run.declaration.id;
-    if (!has_steps || !is_about_to_be) {
-      const auto ends = tp::capi::list_ends(writer, {id.name, id.run}, writer.open_timeout());
-      if (!ends) return tp::fail(ends.error());
-      if (ends->empty() || ends->back().id.run == id.run) return {};
-    }
+    const auto ends = tp::capi::list_ends(writer, {id.name, id.run}, writer.open_timeout());
+    if (!ends) return tp::fail(ends.error());
+    if (ends->empty() || ends->back().id.run == id.run) return {};
     writer.disown(sim->run);
     return tp::fail(tp::Code::kClosed, "a later run has superseded {}", to_string(id));
   });
