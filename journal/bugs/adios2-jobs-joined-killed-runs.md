@@ -23,3 +23,6 @@ Its restart with `AppendAfterSteps` got a conflict. And after a killed append, e
 **Left.** The errors: close the killed run first, or leave `Run` out. A job also joins a superseded run that has no step, or whose successor's steps are saved and not yet published, and the timeline then lacks its steps.
 A whole fix would have the pool give each opening a run that is newer than all others. That has not been built.
 `test_a_job_passes_over_an_open_run_that_cannot_take_its_steps` and `test_and_one_that_was_killed_before_its_first_step` are expected to fail.
+
+**Also with no kill.** A tester of those fixes found that one rank with `Finish=false` and `AppendAfterSteps` joins the run that it left open. `Close` throws, and the
+timeline keeps the step that was to be dropped. No fix was tried.

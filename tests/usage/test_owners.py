@@ -151,7 +151,13 @@ def test_results_that_were_left_open_are_shut_when_the_pool_starts(centre):
                                           rm -r store/.private store/*/.keep""")
     assert centre.readers("jet") == PEOPLE
     centre.operate("up")
-    wait_until(lambda: centre.readers("jet") == centre.readers("jet.over2") == {"ann"}, what="privacy")
+
+    def lists(account, name):  # One call, since readers() makes several and the folder changes between them.
+        return centre.run(account, "ls", f"/mnt/home/store/{name}", check=False).returncode == 0
+
+    for name in "jet", "jet.over2":
+        wait_until(lambda: not lists("bo", name) and lists("ann", name), what="privacy")
+        assert centre.readers(name) == {"ann"}
 
 
 def test_an_owner_who_is_no_account_and_a_strict_umask(centre):
