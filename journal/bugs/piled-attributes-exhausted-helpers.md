@@ -15,3 +15,8 @@ A first limit of 16 MiB was too low. The tester of the fix replaced four attribu
 **The limits counted a file's bytes,** as another tester found. An empty text in a list takes one byte there and 32 in memory, so a new list of 500,000 in each step took one assembler after another past 2 GiB.
 They now count memory, and that load peaks at 206 MiB, or 332 MiB with lists of small numbers. The test is `WholeStepFiles.NorAreListsThatAreFarSmallerInTheirFiles`.
 So windows wait, and replaced values stay, once those take 64 MiB: 1.6 million texts in lists, or about 480,000 attributes.
+
+A tester of that fix found two faults in it. Layers were still merged by the sizes of their files, so a replaced list could stay in each, and windows stopped at 25 MiB. They now merge by memory too (`WholeStepFiles.NorDoesAListThatIsReplacedBetweenLongTexts`).
+
+**Still open.** Once a run's attributes take over 32 MiB of memory, values that are replaced in turn can stay, and a reader loads them all. The fix brought that within reach of three lists of 500,000 texts. A higher limit would only move it.
+`WholeStepFiles.ExpectedFailureNorDoThreeLongListsThatAreReplacedInTurn` is expected to fail.

@@ -1,4 +1,6 @@
 // A whole step's way from its parts, through packs and the index, to a reader.
+#include <gtest/gtest-spi.h>
+
 #include <tidepool/results.hpp>
 
 #include "common/format/layout.hpp"
@@ -199,6 +201,33 @@ TEST_F(WholeStepFiles, LongAttributesThatAreReplacedInTurnDoNotPileUp) {
     ASSERT_TRUE(note_attributes(*store, run.id, step, {{"", {{fmt::format("deck{}", step % 4), deck}}}}));
   }
   EXPECT_TRUE(AttributeHistory(*store, run.id, 8 * kMaxAttributeBytes).at(kSteps));
+}
+
+Attribute list_starting_with(StepIndex step) {
+  Attribute list{.texts = std::vector<std::string>(500'000)};
+  list.texts.front() = std::to_string(step);
+  return list;
+}
+
+TEST_F(WholeStepFiles, NorDoesAListThatIsReplacedBetweenLongTexts) {
+  const std::vector<Attributes> given{{{"flags", list_starting_with(0)}},
+                                      {{"a", {.text = std::string(4'000'000, 'x')}}},
+                                      {{"flags", list_starting_with(2)}},
+                                      {{"b", {.text = std::string(1'300'000, 'y')}}},
+                                      {{"flags", list_starting_with(4)}}};
+  for (StepIndex step = 0; step < given.size(); ++step)
+    ASSERT_TRUE(note_attributes(*store, run.id, step, {{"", given[step]}}));
+  EXPECT_TRUE(AttributeHistory(*store, run.id, 12 * kMaxAttributeBytes).at(given.size()));
+}
+
+TEST_F(WholeStepFiles, ExpectedFailureNorDoThreeLongListsThatAreReplacedInTurn) {
+  constexpr StepIndex kSteps = 10;
+  for (StepIndex step = 0; step < kSteps; ++step) {
+    const Attributes given{{fmt::format("flags{}", step % 3), list_starting_with(step)}};
+    ASSERT_TRUE(note_attributes(*store, run.id, step, {{"", given}}));
+  }
+  const bool is_bounded = AttributeHistory(*store, run.id, 32 * kMaxAttributeBytes).at(kSteps).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_bounded), "is_bounded");
 }
 
 TEST_F(WholeStepFiles, ALostChangeDoesNotBringTheOlderValueBack) {

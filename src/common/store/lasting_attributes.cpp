@@ -140,8 +140,7 @@ Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const S
   }
   if (changes.attributes.empty()) return {};
   // Each layer is over twice as large as the next. So they are few, and a small change rewrites little.
-  while (!layers.empty() &&
-         serialize(layers.rbegin()->second->attributes).size() <= 2 * serialize(changes.attributes).size()) {
+  while (!layers.empty() && layers.rbegin()->second->memory <= 2 * memory_of(changes.attributes)) {
     StepAttributes both = layers.extract(std::prev(layers.end())).mapped()->attributes;
     lay_over(both, changes.attributes);
     changes.attributes = std::move(both);
