@@ -120,3 +120,5 @@ A reader who had written none of 0c6dd022, 53abc16e and 8376e54b compared their 
 | The excuse for a tombstone | Stricter for a slow or shaky etcd. **A little weaker in one case:** one error for a write of the entry excuses any later drain of that process, even with etcd well again |
 | `test_restored_runs.py` keeps its run from going idle by failing one read | As strict. Only the set-up differs |
 | `test_a_crashed_member_restarts_before_the_run_is_opened` | **Weaker.** It asserts the same, but no link is aside any more, and any helper's look ends its wait. A unit test has the link, with no packs. The case with the folder away was removed because the system [fails it now and then](bugs/restored-run-was-refused.md), which is listed as open |
+
+The same reader read 7f3fe3b0, the test of results that are shut when the pool starts. It is as strict: the whole check of who reads still runs for both folders, and only the wait before it is simpler.
