@@ -7,6 +7,9 @@ It is older than [those fixes](restored-run-was-refused.md).
 **Cause,** from reading the code. A restored folder has the run's uid, so the only fence is `StoreGate::check_copy`. That goes by the opening which the helper's directory has at a piece of work's first check, and not by that of the epoch whose work it is.
 While the mount hangs, the directory forgets the run or learns the new opening. [A late link](woken-member-wedges-a-restored-run.md) gets in the same way.
 
-**Not fixed, and not tried.** Each piece of work should carry its epoch's opening from where it is begun. Until then, restore a run only while no helper is paused or has a hung mount.
+**Tried, and not kept.** Each piece of work took a copy of all openings when it was queued. The manifest still got in, in 2 of 4 tries, by a way that was not traced. The deletion showed in none of 4, but it was rare before too.
+That also copies a map of all runs for each call of the store, and no other test was run on it.
+
+**Left to try.** Each piece of work should carry its epoch's opening from where it is begun. Until then, restore a run only while no helper is paused or has a hung mount.
 
 **Test.** None. The tester's script hangs the mount after a given number of calls, and showed it in 14 of 21 tries.
