@@ -25,13 +25,16 @@ Rates fell from each run to the next, whichever commit it was, and the older one
 The CPU can: under a load without pause the service takes a tenth to a fifth more, and in `peak` the ranks' machine a quarter more. Neither was profiled,
 so it is not known which fix costs it. Bursts cost nothing more.
 
-## The main job and the crowd, at 0f26ef16
+## The main job and the crowd, at 06a61485
 
 | Load | Figure | 78f7a6a9 | With the fixes |
 |---|---|---|---|
 | `./run demo` | Runs that kept every promise | 3 | 3 |
-| | Raw GB per service CPU-s | 1.08 to 1.16 | 1.05 to 1.13 |
-| | Median publish lag in s | 0.073 to 0.085 | 0.069 to 0.080 |
-| 3,240 ranks on ten cores | Sends in doubt | 728, 0, 4 | None |
-| | Slowest answer in s | 1.87 to 2.09 | 1.18 to 1.23 |
-| | Worst stall in s | 3.97 to 5.09 | 2.23 to 2.77 |
+| | Worst stall with a fault, in s | 0.20, 0.20, 0.21 | 0.20, 0.21, 0.20 |
+| | Raw GB per service CPU-s | 1.24, 1.14, 1.05 | 1.08, 1.12, 1.05 |
+| | Median publish lag in s | 0.071, 0.071, 0.081 | 0.070, 0.076, 0.084 |
+| 3,240 ranks on ten cores | Sends in doubt | 1,191, 81, 1 | None |
+| | Slowest answer in s | 2.18, 1.91, 1.90 | 1.20, 1.19, 1.21 |
+| | Worst stall in s | 3.97, 3.45, 5.94 | 2.50, 2.76, 2.39 |
+
+An earlier series, at 0f26ef16, gave the same picture.
