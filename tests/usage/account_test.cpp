@@ -39,6 +39,19 @@ TEST(Account, ANewOneCountsWhatWaitsToBePacked) {
   EXPECT_EQ(account.used_bytes(), 160U);
 }
 
+TEST(Account, AStepThatWasLetPastTheQuotaKeepsItsTurnUpToTwiceThat) {
+  constexpr RunUid kRun{7};
+  Account account;
+  account.quota_bytes = 100;
+  account.note_stored({.all = 100, .waiting = {{kRun, {100, 4}}}}, kThen);
+  const auto lets_in_before = [&](uint64_t taken) {
+    return account.answer(1, {taken, 0}, kThen).lets_in_before.at(kRun);
+  };
+  EXPECT_EQ(lets_in_before(0), 5U);
+  EXPECT_EQ(lets_in_before(30), 5U);  // Packed, and not yet measured.
+  EXPECT_EQ(lets_in_before(70), 4U);
+}
+
 TEST(Account, OneThatHasLookedAtTheStoreStillTakesOverTheCountOnce) {
   Account account;
   account.looked = kThen;

@@ -102,8 +102,8 @@ Allowance Account::answer(uint64_t helper, const UserReport& report, Instant now
 
 // The steps that later ones wait behind. And if unfinished steps fill the quota, no deletion helps, so the
 // run that has got furthest goes on. It may have as much again, since its writers may have had to start the
-// step anew.
-std::map<RunUid, StepIndex> Account::lets_in_before() const {
+// step anew. A pack that is written and not yet measured looks deletable, so that step keeps its turn.
+std::map<RunUid, StepIndex> Account::lets_in_before() {
   std::map<RunUid, StepIndex> steps;
   std::pair<uint64_t, RunUid> furthest;
   for (const auto& [run, waiting] : sums_.waiting) {
@@ -112,7 +112,12 @@ std::map<RunUid, StepIndex> Account::lets_in_before() const {
   }
   const uint64_t all = bytes_waiting(sums_.waiting);
   const uint64_t deletable = used_bytes() - std::min(used_bytes(), all);
-  if (furthest.first / 2 < *quota_bytes && deletable <= last_part_of(*quota_bytes)) ++steps[furthest.second];
+  if (furthest.first / 2 < *quota_bytes && deletable <= last_part_of(*quota_bytes)) {
+    going_on_ = {furthest.second, steps[furthest.second]};
+  } else if (used_bytes() / 2 >= *quota_bytes) {
+    going_on_.reset();
+  }
+  if (going_on_) steps[going_on_->first] = std::max(steps[going_on_->first], going_on_->second + 1);
   return steps;
 }
 

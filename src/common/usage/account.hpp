@@ -98,7 +98,7 @@ class Account {
   [[nodiscard]] uint64_t stored_bytes() const { return stored_ ? stored_->all : 0; }
   [[nodiscard]] uint64_t seen_bytes() const { return stored_bytes() + sums_.unmeasured_bytes; }
   [[nodiscard]] uint64_t leaves_free() const;
-  [[nodiscard]] std::map<RunUid, StepIndex> lets_in_before() const;
+  std::map<RunUid, StepIndex> lets_in_before();
 
   std::optional<StoredBytes> stored_;
   uint64_t expected_ = 0;
@@ -107,6 +107,7 @@ class Account {
   Instant adds_up_at_ = Instant::min();  // Again, without helpers that have stopped reporting.
   std::map<uint64_t, Reporter> reporters_;
   Sums sums_;
+  std::optional<std::pair<RunUid, StepIndex>> going_on_;  // The step that was last let past the quota.
 };
 
 // A helper's. It keeps what it last heard of a user for as long as it hears nothing else. Runs of the pool's
