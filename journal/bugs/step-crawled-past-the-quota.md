@@ -10,4 +10,6 @@ waiting, and so as deletable. Each part of 8 MiB thus shut the step out again un
 **Fix.** The accountant remembers the step that it let through, until the user has twice the quota. In eight runs, four at a time on four cores and six of them with
 short pauses of helpers, the step's end took 7 to 21 s before, and at most 4 s after.
 
-**Test.** `Account.AStepThatWasLetPastTheQuotaKeepsItsTurnUpToTwiceThat`. The test that failed is unchanged.
+**A bug that this caused.** Its tester raised the quota and filled it with published steps, and the old step still passed. The turn now ends once the user is under the quota.
+
+**Tests.** `Account.AStepThatWasLetPastTheQuotaKeepsItsTurnUpToTwiceThat` and `Account.ItsTurnEndsOnceTheUserIsUnderTheQuota`. The test that failed is unchanged.

@@ -52,6 +52,18 @@ TEST(Account, AStepThatWasLetPastTheQuotaKeepsItsTurnUpToTwiceThat) {
   EXPECT_EQ(lets_in_before(70), 4U);
 }
 
+TEST(Account, ItsTurnEndsOnceTheUserIsUnderTheQuota) {
+  constexpr RunUid kRun{7};
+  Account account;
+  account.quota_bytes = 100;
+  account.note_stored({.all = 100, .waiting = {{kRun, {100, 4}}}}, kThen);
+  EXPECT_EQ(account.answer(1, {}, kThen).lets_in_before.at(kRun), 5U);
+  account.quota_bytes = 1000;
+  account.answer(1, {}, kThen);
+  account.note_stored({.all = 1000, .waiting = {{kRun, {100, 4}}}}, kThen);
+  EXPECT_EQ(account.answer(1, {}, kThen).lets_in_before.at(kRun), 4U);
+}
+
 TEST(Account, OneThatHasLookedAtTheStoreStillTakesOverTheCountOnce) {
   Account account;
   account.looked = kThen;

@@ -95,6 +95,7 @@ Allowance Account::answer(uint64_t helper, const UserReport& report, Instant now
     allowance.empty_runs_bytes = stored_ ? stored_->of_empty_runs : 0;
     if (used_bytes() >= *quota_bytes) allowance.lets_in_before = lets_in_before();
   }
+  if (allowance.lets_in_before.empty()) going_on_.reset();
   allowance.report_after_bytes =
       std::min(allowance.part_bytes, space ? space->free_bytes / parts : UINT64_MAX) / 3 * 2;
   return allowance;
