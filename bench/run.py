@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
+sys.path[:0] = [str(Path(__file__).resolve().parents[1] / folder) for folder in ("tools", "tests")]
 from harness.service import RunFailed  # noqa: E402
 from suite.comparison import compare  # noqa: E402
 from suite.scenarios import GROUPS, SCENARIOS  # noqa: E402

@@ -9,6 +9,7 @@ import json
 import os
 import re
 import resource
+import sys
 import time
 from pathlib import Path
 from typing import Any
@@ -17,6 +18,9 @@ import adios2.bindings as adios2
 import numpy as np
 from loads import LOADS
 from mpi4py import MPI
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
+from support.layout import RunPaths  # noqa: E402
 
 ERROR = 1e-3
 WORLD = MPI.COMM_WORLD
@@ -172,7 +176,8 @@ def main() -> None:
     read_step_s = max(WORLD.allgather(job.check() if job.simulates else 0))
     if WORLD.rank == 0:
         raw_gb = 4 * np.prod(job.load.shape) * len(job.load.fields) * options.steps / 1e9
-        files = options.pool.glob("store/*/*/steps/*/*") if options.pool else Path(job.result).iterdir()
+        files = (RunPaths(options.pool / "store", "result").step_files() if options.pool
+                 else Path(job.result).iterdir())
         stored_gb = sum(file.stat().st_size for file in files) / 1e9
         figures = {"gb_s": raw_gb / max(walls),
                    "gb_per_cpu_s": raw_gb / sum(cpus[options.writers:] or cpus),

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 
 from harness.load import running_generator, verify
 from harness.service import RunFailed, Service, running_service
+from support.layout import RunPaths
 
 from suite.pool import LEAST_HELPERS
 from suite.setting import Figures, Setting, Unavailable
@@ -61,18 +62,17 @@ def after_a_kill(setting: Setting) -> Figures:
 def backlog(setting: Setting, steps: int = 300) -> Figures:
     """The steps were saved while the store took no pack. Then the whole pool is killed, and starts again."""
     with setting.folder() as folder, running_service(setting.tidepool, folder / "pool", 8) as pool:
-        obstacle = pool.folder / "store" / "sim-0" / "r" / "steps"
-        manifests = obstacle.with_name("manifests")
         workload = dict(TINY, steps=steps, no_watch=True, start_at=time.time() + 3)
         with running_generator(pool, folder / "record.tsv", workload) as load:
             load.start_time()
-            obstacle.touch()
+            run = RunPaths(pool.folder / "store", "sim-0", "r")
+            run.steps.touch()
             load.figures()
         pool.kill()
-        obstacle.unlink()
+        run.steps.unlink()
         pool.run("up")
         deadline = time.monotonic() + LONGEST_BACKLOG_S
-        while len(times := [file.stat().st_mtime for file in manifests.glob("0*")]) < steps:
+        while len(times := [file.stat().st_mtime for file in map(run.manifest, run.published())]) < steps:
             if time.monotonic() > deadline:
                 raise RunFailed(f"only {len(times)} steps were published")
             time.sleep(0.2)

@@ -1,13 +1,16 @@
 """Times one window, and the deletion of its snapshots. Usage: time_windows.py POOL SIDE BLOCKS STEPS"""
 
-import glob
 import json
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 
 import tidepool
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
+from support.layout import RunPaths  # noqa: E402
 
 
 def main(folder: str, side: int, blocks: int, steps: int) -> None:
@@ -17,6 +20,7 @@ def main(folder: str, side: int, blocks: int, steps: int) -> None:
     store = tidepool.results(folder)
     with tidepool.connect(f"{folder}/pool.toml") as pool:
         sim = pool.open("timed", fields={"u": field})
+        run = RunPaths(Path(folder, "store"), "timed")
         for step in range(steps):
             if step == steps - 1:
                 sim.flush()
@@ -27,7 +31,7 @@ def main(folder: str, side: int, blocks: int, steps: int) -> None:
                 sim.put(step, "u", block, (block * side, 0, 0), values)
     mean = store.wait(f"timed.over{steps}").wait(0)["u_mean"]
     published = time.monotonic()
-    while glob.glob(f"store/timed/*/steps/{steps - 1:012}/*", root_dir=folder):
+    while any(file.parent == run.step(steps - 1) for file in run.step_files()):
         time.sleep(0.05)
     dropped = time.monotonic()
     if abs(mean[-side:] - (walk + steps // 2 / steps)).max() > mean.info.error:

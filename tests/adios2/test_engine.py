@@ -8,6 +8,7 @@ import pytest
 import tidepool
 from support.adios2_site import WRITE, values_in
 from support.build import BUILD
+from support.layout import RunPaths, RunPattern
 from support.processes import wait_until
 from support.writing import published
 
@@ -144,7 +145,7 @@ def test_appending_waits_for_steps_that_are_saved_and_unpublished(site):
     site.use_pool(Run="first", Finish="false")
     site.python(WRITE + "write('behind.bp', 'w', 0)")
     published(site.pool, "behind", 0)
-    blocker = site.pool.store / "behind/first/steps/000000000001"
+    blocker = RunPaths(site.pool.store, "behind", "first").step(1)
     blocker.write_text("A file in the place of a step's folder keeps it from being published.")
     with tidepool.connect(site.pool.file) as pool:
         sim = pool.open("behind", "first", writer=0, writers=1, attributes={"adios2_mode": "Write"})
@@ -275,11 +276,11 @@ for _ in range(2):
     with contextlib.suppress(RuntimeError):
         file.EndStep()
     io.RemoveAttribute("large")
-while not glob.glob(f"{STORE}/troubled/*/manifests/*"):
+while not glob.glob("{MANIFESTS}/*"):
     time.sleep(0.05)
 file.BeginStep()
 file.Close()
-""".replace("{STORE}", str(site.pool.store)), ranks=2, check=False)
+""".replace("{MANIFESTS}", str(RunPattern(site.pool.store, "troubled").manifests)), ranks=2, check=False)
     assert "disagree on attribute 'date'" in done.stderr
     steps = list(tidepool.results(site.pool.store)["troubled"].follow(timeout=20))
     assert [step.attributes for step in steps] == [{"title": "jet", "adios2_mode": "Write"}] * 2

@@ -9,6 +9,7 @@ from faults.rig.network import namespaces_unavailable
 from open_bugs.expecting import expect, open_bug
 from support.adios2_site import WRITE, values_in
 from support.build import TIDEPOOL
+from support.layout import RunPaths, RunPattern
 from support.processes import wait_until
 from support.writing import published
 
@@ -164,18 +165,19 @@ with adios2.Stream(io, "f", "r") as file:
 
 
 def test_appending_waits_for_the_program_s_own_steps_too(site):
-    blocker = site.pool.store / "own/r/steps/000000000001"
+    planned = RunPattern(site.pool.store, "own", "r")
     site.use_pool(Run="r", OpenTimeoutSecs=5)
     done = site.python(WRITE + f"""
-import pathlib
+import glob, pathlib
 with adios2.Stream(io, "own.bp", "w") as file:
     for _ in file.steps(2):
-        blocker = pathlib.Path("{blocker}")
+        [folder] = glob.glob("{planned.folder}")
+        blocker = pathlib.Path(folder, "{planned.step(1).relative_to(planned.folder)}")
         blocker.parent.mkdir(exist_ok=True)
         blocker.touch()
         file.write("n", np.array(0))
 write("own.bp", "a", 2)""", check=False)
-    blocker.unlink()
+    RunPaths(site.pool.store, "own", "r").step(1).unlink()
     assert "has yet to publish" in done.stderr
 
 
@@ -190,7 +192,7 @@ def signal_helpers(sent):
 with adios2.Stream(io, "outage.bp", "w") as file:
     file.write("n", np.array(0))
     file.end_step()
-    while not glob.glob("{site.pool.store}/outage/*/manifests/*"):
+    while not glob.glob("{RunPattern(site.pool.store, 'outage').manifests}/*"):
         time.sleep(0.05)
     signal_helpers(signal.SIGSTOP)
     if os.fork() == 0:
@@ -241,7 +243,7 @@ def write(*numbers):
         file.write("n", np.array([{first} + number]), [2], [world.rank], [1])
         file.end_step()
 def is_published(number):
-    return len(glob.glob("{site.pool.store}/{name}/*/manifests/0*")) > {first} + number
+    return len(glob.glob("{RunPattern(site.pool.store, name).manifests}/0*")) > {first} + number
 def lacks(number, writer):
     status = subprocess.getoutput("{TIDEPOOL} status {site.pool.file} --simulation {name}")
     return f"step {{{first} + number}}: 1 of 2 writers have ended it; missing writer {{writer}}" in status

@@ -9,6 +9,7 @@ import pytest
 import tidepool
 from faults.rig.shim import Call, Shim
 from support.build import BUILD
+from support.layout import RunPattern
 from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
 from support.writing import noise, published
@@ -41,7 +42,7 @@ def test_a_higher_staging_limit_frees_ranks_that_wait_for_a_full_store(make_pool
     pool, shim = make_pool(0), Shim(tmp_path / "rule")
     env = os.environ | shim.variables
     pool.run("up", "--helpers", 3, "--staging-limit", "4MiB", env=env)
-    shim.set(Call.WRITE, pool.store / "jet/0/steps", error=errno.ENOSPC)
+    shim.set(Call.WRITE, RunPattern(pool.store, "jet", "0").steps, error=errno.ENOSPC)
     with tidepool.connect(pool.file) as client:
         run = client.open("jet", fields={"u": tidepool.Field((16 << 18,), "float32", 16, lossless=True)})
         for block in range(16):

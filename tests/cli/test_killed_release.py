@@ -11,6 +11,7 @@ import pytest
 import tidepool
 from support.build import run_tidepool
 from support.cluster import Cluster
+from support.layout import RunPaths
 from support.processes import wait_until
 from support.small_run import EDGE, assert_published, field_at, open_run, save
 
@@ -40,7 +41,7 @@ def killed(tmp_path):
 def resumed(tmp_path):
     """NEW have those votes, and OLD a stale copy with block 0. No record tells that it has a successor."""
     with unpacked(tmp_path, "resumed") as cluster:
-        shutil.rmtree(cluster.store / "jet" / "r" / "successors")
+        shutil.rmtree(RunPaths(cluster.store, "jet", "r").folder / "successors")
         yield cluster
 
 
@@ -53,7 +54,7 @@ def emptied(tmp_path):
 
 def remove_from_run(cluster, *files):
     for file in files:
-        (cluster.store / "jet" / "r" / file).unlink()
+        (RunPaths(cluster.store, "jet", "r").folder / file).unlink()
 
 
 def as_if_moved(cluster):
@@ -161,12 +162,14 @@ def test_an_earlier_release_finds_the_runs_of_this_one_taken(tmp_path):
         cluster.start(*OLD)
         for run, snapshot in ("r", 2), ("new", 0):
             save(open_run(cluster.file, run=run), 1, [0])
-            assert b"later release" in (cluster.store / f"jet/{run}/claims/{snapshot:012}").read_bytes()
+            claim = RunPaths(cluster.store, "jet", run).numbered("claims", snapshot)
+            assert b"later release" in claim.read_bytes()
         cluster.drain(*OLD)
         for run in "r", "new":
-            newest = max((cluster.store / "jet" / run / "ledgers").iterdir())
+            paths = RunPaths(cluster.store, "jet", run)
+            newest = max(paths.ledgers.iterdir())
             assert b"later release" in newest.read_bytes()
-            assert not (cluster.store / "jet" / run / "claims" / f"{newest.name}.free").exists()
+            assert not (paths.folder / "claims" / f"{newest.name}.free").exists()
 
 
 def test_a_complete_step_is_published_with_no_job(tmp_path):
@@ -229,7 +232,7 @@ def test_a_migration_that_was_cut_short_can_be_repeated(killed, tmp_path, lost):
     for name in OLD[:1 if lost == "some removals" else 3]:
         shutil.copytree(tmp_path / name, killed.dir / name / "votes", dirs_exist_ok=True)
     if lost == "the link":
-        shutil.rmtree(killed.store / "jet" / "r" / "epochs")
+        shutil.rmtree(RunPaths(killed.store, "jet", "r").epochs)
     upgrade(killed, *OLD)
     assert_is_whole(killed)
 
@@ -268,7 +271,7 @@ def test_a_run_that_is_archived_during_the_migration_gets_its_blocks_back(tmp_pa
 @pytest.mark.parametrize("history", ["moved", "parked", "parking lost", "counted"])
 def test_newer_copies_outrank_stale_ones(tmp_path, history, etcd):
     with unpacked(tmp_path, "resumed", "cbc8131" if history == "counted" else "598ee29") as cluster:
-        shutil.rmtree(cluster.store / "jet" / "r" / "successors", ignore_errors=True)
+        shutil.rmtree(RunPaths(cluster.store, "jet", "r").folder / "successors", ignore_errors=True)
         if history == "moved":
             as_if_moved(cluster)
         if history == "parking lost":
@@ -343,7 +346,7 @@ def test_a_helper_that_was_dead_when_etcd_was_emptied_before_does_not_replace_th
 
 
 def test_copies_that_cannot_be_put_in_order_wait_for_the_operator(emptied):
-    shutil.rmtree(emptied.store / "jet" / "r" / "successors")
+    shutil.rmtree(RunPaths(emptied.store, "jet", "r").folder / "successors")
     assert "with s1 and with n" in refusal(emptied, "s1", *NEW)
     shutil.rmtree(emptied.dir / "s1" / "votes")
     upgrade(emptied, "s1", *NEW)

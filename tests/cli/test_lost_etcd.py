@@ -14,6 +14,7 @@ import pytest
 import tidepool
 from support.build import TIDEPOOL
 from support.cluster import Cluster
+from support.layout import RunPaths
 from support.processes import kill_and_wait, wait_until
 from support.small_run import EDGE, assert_published, field_at, open_run, save
 
@@ -136,10 +137,11 @@ def test_a_running_rank_takes_the_view_of_the_restored_pool(cluster):
 def test_votes_of_a_run_that_was_removed_from_the_store_keep_nobody(cluster):
     begin(cluster)
     cluster.restore(None)
+    removed = RunPaths(cluster.store, "jet", "r")
     shutil.rmtree(cluster.store / "jet")
     cluster.start(*OLD)
     cluster.drain(*OLD)
-    assert not (cluster.store / "jet" / "r" / "epochs").exists()
+    assert not removed.epochs.exists()
 
 
 def save_on_helpers_that_etcd_forgets(cluster):
@@ -171,7 +173,7 @@ def test_blocks_are_lost_only_once_their_unlisted_holders_are_forgotten(cluster)
     save_on_helpers_that_etcd_forgets(cluster)
 
     def has_verdict(words):
-        return words in cluster.run("status").stdout or any(cluster.store.glob("jet/r/manifests/*1"))
+        return words in cluster.run("status").stdout or 1 in RunPaths(cluster.store, "jet", "r").published()
 
     wait_until(lambda: has_verdict("have not been started since etcd was restored"), what="the wait")
     for holder in set(re.findall(r"unlisted-\w+", cluster.run("status").stdout)):
@@ -182,7 +184,7 @@ def test_blocks_are_lost_only_once_their_unlisted_holders_are_forgotten(cluster)
 def test_a_lost_record_of_the_members_is_written_again(cluster):
     begin(cluster)
     cluster.restore(None)
-    shutil.rmtree(cluster.store / "jet" / "r" / "epochs")
+    shutil.rmtree(RunPaths(cluster.store, "jet", "r").epochs)
     cluster.start(*OLD)
     wait_until(lambda: "jet" in cluster.run("status", "--brief").stdout, what="the run")
     go_on(cluster)
@@ -220,10 +222,10 @@ def test_the_snapshot_of_a_parking_that_lost_does_not_outrank_unrecorded_members
     cluster.start(*NEW)
     save(run, 1, [2])
     cluster.restore(None)
-    folder = cluster.store / "jet" / "r"
-    assert any(folder.glob("ledgers/0*"))
+    paths = RunPaths(cluster.store, "jet", "r")
+    assert any(paths.ledgers.glob("0*"))
     # As if NEW had got the ledger from OLD instead, while the store was away.
-    for file in sorted(folder.glob("epochs/0*"))[1:]:
+    for file in sorted(paths.epochs.glob("0*"))[1:]:
         file.unlink()
     cluster.ports = seeds
     cluster.start(*OLD)
@@ -245,14 +247,15 @@ def save_and_go(cluster, blocks):
 
 def lose_etcd_while_the_pool_stops(cluster, blocks):
     save_and_go(cluster, [])
-    (cluster.store / "jet/r/steps").write_text("")  # No block can be stored, so the run is not parked.
+    obstacle = RunPaths(cluster.store, "jet", "r").steps
+    obstacle.write_text("")  # No block can be stored, so the run is not parked.
     save_and_go(cluster, blocks)
     cluster.signal(signal.SIGTERM, *OLD)
     wait_until(lambda: len(cluster.helpers("draining")) == len(OLD), what="the drain to begin")
     time.sleep(1)
     assert all(helper.poll() is None for helper in cluster.processes.values())
     cluster.restore(None)
-    (cluster.store / "jet/r/steps").unlink()
+    obstacle.unlink()
     cluster.start(*OLD)
 
 
@@ -264,7 +267,7 @@ def test_a_parking_that_could_not_store_its_blocks_keeps_them_on_an_empty_etcd(c
 
 def test_a_parking_that_won_and_was_never_recorded_counts_on_an_empty_etcd(cluster):
     save_and_go(cluster, [0, 1])
-    links = cluster.store / "jet/r/epochs"
+    links = RunPaths(cluster.store, "jet", "r").epochs
     aside = links.rename(cluster.dir / "aside")
     links.write_text("")
     cluster.signal(signal.SIGTERM, *OLD)

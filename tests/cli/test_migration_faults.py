@@ -11,6 +11,7 @@ from cli import test_killed_release
 from cli.test_killed_release import (NEW, OLD, as_if_moved, assert_is_whole, files_of, migrate, refusal,
                                      send_other_values, start_as_seeds, unpacked, upgrade)
 from support.build import TIDEPOOL, run_program
+from support.layout import RunPaths
 from support.small_run import open_run
 
 killed, resumed = test_killed_release.killed, test_killed_release.resumed
@@ -36,7 +37,7 @@ def test_nothing_is_migrated_while_etcd_shows_a_helper_running(killed):
     start_as_seeds(killed, "n1")
     assert "stop every helper" in killed.refusal("migrate", "--without-missing",
                                                  *(killed.dir / name for name in OLD))
-    assert not list(killed.store.glob("jet/r/epochs/0*"))
+    assert not list(RunPaths(killed.store, "jet", "r").epochs.glob("0*"))
 
 
 @pytest.mark.parametrize("release", ["e6803db", "598ee29", "cbc8131"])
@@ -91,7 +92,7 @@ def test_a_repeat_without_some_folders_leaves_one_ledger(resumed, tmp_path):
 def test_a_shorter_namesake_does_not_make_a_store_the_folders_own(killed, tmp_path, story):
     (tmp_path / "other").mkdir()
     with unpacked(tmp_path / "other", story, "e6803db") as other:
-        shutil.rmtree(other.store / "jet/r/manifests")
+        shutil.rmtree(RunPaths(other.store, "jet", "r").manifests)
         assert "their own pool's file" in other.refusal("migrate", *(killed.dir / name for name in OLD))
 
 
@@ -111,7 +112,7 @@ def test_what_an_earlier_release_parks_after_a_migration_of_copies_is_kept(tmp_p
     with (unpacked(tmp_path, "killed", "cbc8131") as rehearsal,
           unpacked(tmp_path / "later", "stopped", "cbc8131") as cluster):
         migrate(rehearsal, *OLD)
-        shutil.copytree(rehearsal.store / "jet/r/epochs", cluster.store / "jet/r/epochs")
+        shutil.copytree(*(RunPaths(site.store, "jet", "r").epochs for site in (rehearsal, cluster)))
         cluster.start(*OLD)
         with pytest.raises(tidepool.Conflict, match="an earlier release has gone on") as refused:
             open_run(cluster.file, run="r")

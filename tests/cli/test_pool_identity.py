@@ -14,6 +14,7 @@ import pytest
 import tidepool
 from support.build import run_program, run_tidepool
 from support.cluster import Cluster
+from support.layout import RunPaths
 from support.processes import free_port, is_stopped, pids_working_in, wait_until
 from support.small_run import EDGE, assert_published, field_at, open_run, save
 
@@ -243,10 +244,11 @@ def test_a_moved_folder_hides_no_run(make_pool):
     assert_published(moved.store, [0])
 
 
-@pytest.mark.parametrize("file", ["ledgers/*", "declaration"])
+@pytest.mark.parametrize("file", ["snapshot", "declaration"])
 def test_a_damaged_run_stays_listed(make_pool, file):
     pool = leave_unfinished(make_pool)
-    max((pool.store / "jet" / "r").glob(file)).write_bytes(b"damaged")
+    run = RunPaths(pool.store, "jet", "r")
+    (max(run.ledgers.iterdir()) if file == "snapshot" else run.declaration).write_bytes(b"damaged")
     assert names(pool) == ["jet"]
     assert "Healthy" not in pool.run("status").stdout
 

@@ -6,6 +6,7 @@ import pytest
 
 import tidepool
 from support.cluster import SEEDS
+from support.layout import RunPaths
 from support.processes import wait_until
 from support.small_run import BLOCKS, assert_published, field_at, open_run, save
 
@@ -66,7 +67,8 @@ def test_a_live_run_writes_nothing_into_another_that_takes_its_place(pool, tmp_p
 
 def test_late_packs_do_not_pass_for_a_run_that_has_lost_its_declaration(pool):
     write(pool, "kept")
-    late = pool.store / "jet" / "old" / "steps" / f"{0:012}"
+    kept = RunPaths(pool.store, "jet", "kept")
+    late = pool.store / "jet" / "old" / kept.step(0).relative_to(kept.home)
     late.mkdir(parents=True)
     (late / "late.pack").touch()
     assert "kept" in pool.run("ls").stdout

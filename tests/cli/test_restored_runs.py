@@ -11,6 +11,7 @@ import pytest
 import tidepool
 from faults.rig.shim import Call, Shim
 from support.cluster import SEEDS, Cluster
+from support.layout import RunPaths, RunPattern
 from support.processes import wait_until
 from support.small_run import BLOCKS, EDGE, assert_published, field_at, save
 
@@ -29,7 +30,7 @@ def cluster(tmp_path):
 
 def hold(cluster):
     """Keeps the run from going idle, as a job does if the idle time is long. That needs this one read."""
-    cluster.shim.set(Call.OPEN, "jet/r/closed", error=errno.EIO)
+    cluster.shim.set(Call.OPEN, RunPattern(name="jet", run="r").closed, error=errno.EIO)
 
 
 def ledger(cluster):
@@ -86,7 +87,7 @@ def test_a_backup_of_etcd_from_the_abandoned_attempt_costs_no_block(cluster, job
         member = ledger(cluster)[0]
         crash(cluster, member)
         cluster.start(member)
-        wait_until((cluster.store / f"jet/r/epochs/{2 * jobs + 2:012}").exists, what="a handover")
+        wait_until(RunPaths(cluster.store, "jet", "r").epoch(2 * jobs + 2).exists, what="a handover")
         save(run, jobs + 1)
         backup = cluster.back_up()
     let_leave(cluster)
@@ -133,9 +134,10 @@ def test_its_members_restart_while_the_folder_is_away(cluster):
         save(run, 1, [0])
         save(run, 2)
         cluster.kill()
-    away = (cluster.store / "jet/r").rename(cluster.dir / "away")
+    paths = RunPaths(cluster.store, "jet", "r")
+    away = paths.home.rename(cluster.dir / "away")
     cluster.start(*HELPERS)
-    wait_until(lambda: any(cluster.store.glob(".removed/*/jet/r/epochs/*")), what="a link that is aside")
+    wait_until(lambda: any(paths.set_aside(paths.epochs).glob("*")), what="a link that is aside")
     away.rename(cluster.store / "jet/r")
     let_leave(cluster)
     with job(cluster) as run:
@@ -145,7 +147,7 @@ def test_its_members_restart_while_the_folder_is_away(cluster):
 
 def test_a_crashed_member_restarts_before_the_run_is_opened(cluster):
     member = abandon_beside(cluster, signal.SIGKILL)
-    cluster.shim.set(Call.OPEN, "jet/r/epochs")  # It only counts.
+    cluster.shim.set(Call.OPEN, RunPattern(name="jet", run="r").epochs)  # It only counts.
     cluster.start(member)
     cluster.shim.await_strike()
     run_job(cluster, 1)
@@ -169,7 +171,7 @@ def test_a_run_that_is_restored_as_it_was_while_open_gets_no_later_link(cluster)
             wait_until(lambda: cluster.run("forget", member, check=False).returncode == 0)
         save(run, 1)
     assert_published(cluster.store, [0, 1])
-    assert not {2, 3} & {int(link.name) for link in cluster.store.glob("jet/r/epochs/0*")}
+    assert not {2, 3} & {int(link.name) for link in RunPaths(cluster.store, "jet", "r").epochs.glob("0*")}
 
 
 def save_other_values(run, step):

@@ -12,6 +12,7 @@ import xarray
 
 import tidepool
 from support.bucket import serve_bucket
+from support.layout import RunPaths
 from support.writing import save
 
 FIELDS = {"u": tidepool.Field((2,), "int8", 2)}
@@ -54,6 +55,7 @@ def test_a_slow_store_is_not_taken_to_have_the_run(make_pool, monkeypatch):
         with job(pool, "jet") as sim:
             send(sim, 0, 1)
         published(pool, "jet", 0)
+        first = RunPaths(bucket, "jet", "r")
         with bucket.lock:
             bucket.objects = {key: body for key, body in bucket.objects.items() if "jet/r/" not in key}
         mended = time.monotonic() + 2
@@ -68,31 +70,33 @@ def test_a_slow_store_is_not_taken_to_have_the_run(make_pool, monkeypatch):
             sim.finish(0)
         assert list(published(pool, "jet", 0)["u"][:]) == [2, 2]
         assert stored(pool, "jet").state() == "finished"
-        assert "jet/r/manifests/000000000000" not in bucket.objects  # The first run's keys.
+        assert str(first.manifest(0)) not in bucket.objects
         pool.kill()
 
 
 def test_a_job_that_joins_a_removed_run_in_an_outage_is_told_and_its_blocks_go_aside(pool, tmp_path):
     with job(pool, "jet") as sim:
         send(sim, 0, 1)
-    (pool.store / "jet/r").rename(tmp_path / "archive")
+    run = RunPaths(pool.store, "jet", "r")
+    run.home.rename(tmp_path / "archive")
     pool.store.rename(tmp_path / "unmounted")
     with pytest.raises(tidepool.Closed, match="removed from the store"), job(pool, "jet") as sim:
         send(sim, 1, 2)
         (tmp_path / "unmounted").rename(pool.store)
         sim.finish(1)
     pool.down()
-    assert any(pool.store.glob(".removed/*/jet/r/steps/*1/*.pack"))
+    assert any(run.set_aside(run.step(1)).glob("*.pack"))
 
 
 def test_a_close_while_the_folder_is_away_is_completed_once_it_is_back(shared_pool, tmp_path):
     pool, folder = shared_pool, shared_pool.store / "away/r"
     with job(pool, "away") as sim:
         send(sim, 0, 1, [0])
+        run = RunPaths(pool.store, "away", "r")
         folder.rename(tmp_path / "archive")
         send(sim, 0, 1, [1])
     pool.run("close", "away", "--run", "r")
-    assert any(pool.store.glob(".removed/*/away/r/steps/*/*.pack"))
+    assert any(run.set_aside(run.steps).glob("*/*.pack"))
     (tmp_path / "archive").rename(folder)
     with pytest.raises(tidepool.Closed), job(pool, "away"):
         pass

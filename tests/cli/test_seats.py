@@ -7,6 +7,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import tidepool
+from support.layout import RunPaths
 from support.processes import wait_until
 from support.writing import noise, published
 
@@ -98,7 +99,8 @@ def test_a_seat_is_found_after_its_steps_are_deleted(make_pool):
     published(pool, "pruned", 35)
     pool.down()
     pool.run("rm", "pruned", "--before", 100)
-    (pool.store / f"pruned/r/digests/{1:012}").unlink()  # As if the store had had no room for it.
+    # As if the store had had no room for it.
+    RunPaths(pool.store, "pruned", "r").numbered("digests", 1).unlink()
     with program(pool.up(3), "pruned") as sim:
         with pytest.raises(tidepool.Error, match="35"):
             write(sim, 30, np.ones(3))
@@ -131,7 +133,7 @@ def test_an_abandoned_step_does_not_keep_a_run_from_finishing(shared_pool):
             step.put("u", noise(3 * CELLS))
             raise ZeroDivisionError
         sim.finish(5)
-    wait_until(lambda: (shared_pool.store / "done/r/closed").exists(), what="the end")
+    wait_until(RunPaths(shared_pool.store, "done", "r").closed.exists, what="the end")
     with program(shared_pool, "done") as late:
         write(late, 5, noise(CELLS))
         late.finish(5)

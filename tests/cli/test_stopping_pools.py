@@ -11,6 +11,7 @@ import pytest
 import tidepool
 from support.build import TIDEPOOL
 from support.cluster import SEEDS
+from support.layout import RunPaths
 from support.processes import wait_until
 from support.small_run import EDGE, assert_published, field_at, open_run, save
 
@@ -36,7 +37,7 @@ def save_within(run, step, seconds):
 
 def test_the_last_helpers_stay_until_complete_steps_are_published(cluster):
     run = open_run(cluster.file, run="r")
-    obstacle = cluster.store / "jet" / "r" / "manifests"
+    obstacle = RunPaths(cluster.store, "jet", "r").manifests
     obstacle.touch()
     save(run, 0)
     cluster.signal(signal.SIGTERM, *SEEDS)
@@ -160,7 +161,7 @@ def test_down_waits_for_as_long_as_steps_are_published(make_pool):
     field = tidepool.Field((1,), "float32", 1, lossless=True)
     client = tidepool.connect(str(pool.file))
     sim = client.open("jet", run="r", fields={"u": field})
-    obstacle = pool.store / "jet" / "r" / "manifests"
+    obstacle = RunPaths(pool.store, "jet", "r").manifests
     obstacle.touch()
     for step in range(steps):
         sim.put(step, "u", 0, (0,), field_at(0)[0, 0, :1])
@@ -181,7 +182,7 @@ def test_a_pool_that_stops_keeps_no_run_that_it_was_opening(make_pool):
     wait_until(lambda: len(first.helpers()) == 1, what="two helpers to leave")
     with tidepool.connect(str(first.file), open_timeout=1) as client, contextlib.suppress(tidepool.Error):
         client.open("jet", run="r", fields={"u": field})
-    assert (first.store / "jet" / "r" / "declaration").exists()
+    assert RunPaths(first.store, "jet", "r").declaration.exists()
     first.down()
     second = make_pool(3, "--store", first.store)
     with tidepool.connect(str(second.file)) as client:

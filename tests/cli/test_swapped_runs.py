@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from support.layout import RunPaths
 from support.processes import kill_and_wait, wait_until
 from support.writing import save
 
@@ -80,7 +81,7 @@ def test_a_longer_copy_does_not_join_a_removed_one(pool, tmp_path):
         with job(pool, "exp") as sim:
             send(sim, [3, 4, 5, 6])
         pool.run("close", "jet", "--run", "exp")
-        steps = sorted(int(file.name) for file in pool.store.glob("jet/exp/manifests/0*"))
+        steps = RunPaths(pool.store, "jet", "exp").published()
         assert steps == list(range(7)), f"all steps were saved, but the store has {steps}"
 
 
@@ -97,7 +98,8 @@ def test_a_removed_run_publishes_nothing_into_a_fresh_copy(pool, tmp_path):
     shutil.copytree(away / "jet/spin", away / "jet/exp")
     away.rename(pool.store)
     pool.down()  # Which publishes all that it can.
-    assert not any(pool.store.glob("jet/exp/*/0*3")), "the copy has got files of step 3"
+    copy = RunPaths(pool.store, "jet", "exp")
+    assert not any(copy.home.rglob(f"{3:012}")), "the copy has got files of step 3"
     shutil.rmtree(pool.store / "jet/exp")
     (tmp_path / "removed").rename(pool.store / "jet/exp")
     pool.up(*NEVER_IDLE).run("close", "jet", "--run", "exp")

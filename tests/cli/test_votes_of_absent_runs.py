@@ -8,6 +8,7 @@ import pytest
 
 import tidepool
 from support.cluster import SEEDS, Cluster
+from support.layout import RunPaths
 from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
 
@@ -57,7 +58,7 @@ def test_the_published_blocks_of_an_archived_run_are_not_missed(cluster):
         crash()
         send(blocks - 1)
         run.finish(0)
-    wait_until((cluster.store / "jet/r/closed").exists, what="the run to be closed")
+    wait_until(RunPaths(cluster.store, "jet", "r").closed.exists, what="the run to be closed")
     cluster.drain("s2", "s3")
     cluster.restore(None)  # Or the run would stay listed for a minute.
     (cluster.store / "jet").rename(cluster.dir / "archive")

@@ -15,6 +15,7 @@ from faults.rig.shim import Call, Shim
 from support.build import TIDEPOOL
 from support.dashboard import await_text, running_dashboard, text_of
 from support.etcd import call_etcd, set_space_alarm, tls_context
+from support.layout import RunPattern
 from support.processes import kill_and_wait, wait_until
 from support.small_run import open_run, save
 
@@ -67,7 +68,7 @@ def test_blocked_ranks_show_with_their_wait_and_its_cause(make_pool, browser, tm
     """With one step no rank starts late, so the generator's stall is the wait in a call."""
     pool, shim = make_pool(0), Shim(tmp_path / "rule")
     pool.run("up", "--helpers", 3, "--staging-limit", "4MiB", env=os.environ | shim.variables)
-    shim.set(Call.WRITE, pool.store / "sim-0/0/steps", error=errno.ENOSPC)
+    shim.set(Call.WRITE, RunPattern(pool.store, "sim-0", "0").steps, error=errno.ENOSPC)
     load = "--run", 0, "--block", "64x64x64", "--kind", "noise", "--bound", "lossless", "--steps", 1
     with (running_dashboard(pool.file, "--interval", LOOK_S) as dashboard,
           generating(pool, *load, ranks=32) as figures):

@@ -15,6 +15,7 @@ from selenium.webdriver.common.by import By
 import tidepool
 from faults.rig.shim import Call, Shim
 from support.dashboard import await_text, running_dashboard, text_of
+from support.layout import RunPaths
 from support.processes import kill_and_wait, wait_until
 from support.small_run import BLOCKS, assert_published, open_run, save
 
@@ -265,7 +266,7 @@ def test_runs_that_are_away_are_not_counted_or_taken_for_others(make_pool, tmp_p
 def test_a_closed_run_that_is_damaged_is_an_alert(pool):
     save(open_run(pool.file), 0, [0])
     pool.run("close", "jet")
-    max((pool.store / "jet/0/ledgers").iterdir()).write_bytes(b"not a ledger")
+    max(RunPaths(pool.store, "jet", "0").ledgers.iterdir()).write_bytes(b"not a ledger")
     assert any("cannot be read" in alert for alert in pool.status()["alerts"])
 
 

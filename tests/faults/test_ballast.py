@@ -10,6 +10,7 @@ import tidepool
 from faults.test_space import (BLOCK, BLOCKS, MIB, fill, leaving_gaps, open_noise,
                                save_step, send, small_disk, step_ballast)
 from support.bucket import serve_bucket
+from support.layout import RunPaths
 from support.processes import wait_until
 
 
@@ -75,10 +76,11 @@ def test_a_run_that_was_parked_before_the_store_filled_is_closed_and_deleted(dis
         save_step(run, 0)
         save_step(run, 1, BLOCKS - 1)
     pool.down()
+    paths = RunPaths(disk / "store", "large", "0")
     for number, command in enumerate([["up"], ["close", "large"], ["rm", "large", "--all"]]):
         fill(disk / f"other{number}")
         assert "no write" not in pool.run(*command).stderr
-    assert not list(disk.glob("store/large/0/steps/*/*")) and (disk / "store/large/0/deleted").exists()
+    assert not paths.step_files() and paths.deleted.exists()
 
 
 def test_a_run_that_moves_needs_none_and_one_that_has_ended_leaves_none(make_pool):
@@ -91,7 +93,7 @@ def test_a_run_that_moves_needs_none_and_one_that_has_ended_leaves_none(make_poo
         results.wait(2, timeout=30)
         assert step_ballast(pool.store) == 0
         save_step(run, 6)
-        wait_until(lambda: list(pool.store.glob("large/0/steps/*6/*.pack")), what="a pack ahead")
+        wait_until(lambda: any(RunPaths(pool.store, "large").step(6).glob("*.pack")), what="a pack ahead")
         assert step_ballast(pool.store) > 0
         for step in 3, 4, 5:
             save_step(run, step)
@@ -108,14 +110,14 @@ def test_a_store_that_is_smaller_than_a_raw_step_takes_the_steps_behind_a_gap(di
             run.put(step, "f", block=0, start=(0, 0, 0), data=smooth)
         run.flush(timeout=60)
     pool.run("close", "smooth")
-    assert len(list(disk.glob("store/smooth/0/steps/*"))) == 5
+    assert len(list(RunPaths(disk / "store", "smooth", "0").steps.iterdir())) == 5
 
 
 def test_the_filler_of_an_earlier_release_gives_its_room_to_its_step(disk, make_pool):
     pool = make_pool(3, "--store", disk / "store")
     with leaving_gaps(pool) as client:
         run = open_noise(client)
-        folder = disk / "store/large/0/steps/000000000000"
+        folder = RunPaths(disk / "store", "large", "0").step(0)
         folder.mkdir(parents=True)
         fill(folder / "0.reserve")
         save_step(run, 0, BLOCKS)

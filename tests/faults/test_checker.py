@@ -13,6 +13,7 @@ from faults.history.record import BUSY, CONFLICT, IN_DOUBT, SAVED, Listing
 from faults.history.workload import BOUND, BRISK
 from faults.rig.drill import Drill
 from faults.rig.network import TIED
+from support.layout import RunPaths
 
 STEP, BLOCK = 2, 1
 LAST_STEP = 5
@@ -120,9 +121,9 @@ def test_several_faults_excuse_doubt_but_not_lateness(sound):
 
 def test_a_damaged_store_fails(shared_pool):
     with finished_simulation(shared_pool, "damaged") as simulation:
-        run = shared_pool.store / "damaged" / BRISK.run
-        for pack in run.glob(f"steps/{STEP:012}/*.pack"):
+        run = RunPaths(shared_pool.store, "damaged", BRISK.run)
+        for pack in run.step(STEP).glob("*.pack"):
             pack.unlink()
-        (run / "manifests" / f"{LAST_STEP:012}").unlink()
+        run.manifest(LAST_STEP).unlink()
         assert {"P1 result unreadable", "P1 saved block lost", "P3 step withdrawn"} <= rules_broken(
             simulation.history())

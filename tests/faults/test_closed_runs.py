@@ -7,6 +7,7 @@ import time
 
 import tidepool
 from support.build import BUILD, TIDEPOOL
+from support.layout import RunPaths
 from support.processes import wait_until
 from support.writing import noise, published, save
 
@@ -30,20 +31,20 @@ def test_a_ledger_that_the_store_does_not_take_outlives_all_its_members(make_dri
     site = make_drill(6).site
     client = tidepool.connect(site.file)
     sim = client.open("jet", run="r", fields={"u": tidepool.Field((1,), "float32", 1, lossless=True)})
-    run = site.store / "jet" / "r"
-    obstacle = run / "manifests"
+    run = RunPaths(site.store, "jet", "r")
+    obstacle = run.manifests
     obstacle.touch()
     save(sim, 0, "u", 0, (0,), CELL)
     with contextlib.suppress(tidepool.Error):
         client.close(timeout=0)
-    (run / "ledgers").touch()  # So that no snapshot can be written.
+    run.ledgers.touch()  # So that no snapshot can be written.
     with closing_in_background(site, ["jet"]):
         drainer, *others = site.ledger_members("jet")
         site.drain([drainer])
         for member in others:
             member.destroy()
             site.await_replaced(member)
-    (run / "ledgers").unlink()
+    run.ledgers.unlink()
     obstacle.unlink()
     site.run("close", "jet")
     assert published(site, "jet", 0)["u"][...] == CELL

@@ -8,6 +8,7 @@ import pytest
 
 import tidepool
 from faults.test_many_components import peak_mb
+from support.layout import runs_of
 from support.processes import wait_until
 
 CAP = 3 << 30  # So that a failure cannot exhaust the machine.
@@ -96,4 +97,5 @@ def test_a_step_of_many_long_texts(capped):
                 step.put(f"t{field}", f"{field}{text}")
     step = step_of(capped, 0)
     assert all(step[f"t{field}"][...] == f"{field}{text}" for field in range(30))
-    assert max(file.stat().st_size for file in capped.store.glob("jet/*/steps/*/*.index")) < 100 << 20
+    indexes = [file for run in runs_of(capped.store, "jet") for file in run.step_files("*.index")]
+    assert max(file.stat().st_size for file in indexes) < 100 << 20

@@ -11,6 +11,7 @@ from faults.history.workload import BRISK
 from faults.rig.drill import Drill, assert_kept
 from faults.rig.network import TIED
 from faults.rig.shim import Call
+from support.layout import RunPattern
 from support.processes import wait_until
 
 
@@ -133,7 +134,7 @@ def test_a_block_that_loses_both_copies_is_reported_and_a_resend_repairs_it(make
         simulation.release_stragglers()
         await_saved(others)
     # The doomed come last, so that no repair can ever give the survivor a copy of them.
-    site.break_store(Call.NAME, "/brisk/first/steps/", error=errno.ENOSPC)
+    site.break_store(Call.NAME, f"/{RunPattern(name='brisk', run='first').steps}/", error=errno.ENOSPC)
     survivor.shim.set(Call.WRITE, f"{survivor.dir}/records/", error=errno.ENOSPC)
     simulation.join(doomed, last_step=0)
     await_saved(doomed)

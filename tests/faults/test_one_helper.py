@@ -8,6 +8,7 @@ import pytest
 
 from faults.rig.members import FAKETIME
 from faults.rig.shim import Call
+from support.layout import RunPattern
 
 ROLES = ["assembler", "member", "holder"]
 
@@ -54,12 +55,12 @@ def test_stuttering(drill):
     drill.finish()
 
 
-@pytest.mark.parametrize("file", ["/wide/first/manifests/", "/wide/first/steps/"], ids=["manifest", "pack"])
+@pytest.mark.parametrize("folder", ["manifests", "steps"], ids=["manifest", "pack"])
 @pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
-def test_assembler_struck_just_before_it_creates(drill, file, blow):
+def test_assembler_struck_just_before_it_creates(drill, folder, blow):
     """One that was paused creates its file late, after the others have published that step."""
     victim = drill.site.in_role("assembler", "wide")
-    victim.shim.set(Call.NAME, file, signal=blow)
+    victim.shim.set(Call.NAME, f"/{getattr(RunPattern(name='wide', run='first'), folder)}/", signal=blow)
     victim.shim.await_strike()
     drill.await_progress()
     victim.signal(signal.SIGCONT)

@@ -8,6 +8,7 @@ from faults.history.record import SAVED
 from faults.history.workload import Load
 from faults.rig.drill import assert_kept
 from faults.rig.shim import Call
+from support.layout import RunPaths
 from support.processes import wait_until
 
 SPREAD = Load("spread", ranks=36, block_shape=(2, 16, 16), period_s=0.2)
@@ -28,9 +29,9 @@ def test_what_an_unfinished_upload_left_is_no_pack(make_drill):
     simulation.stragglers.append(simulation.spawn([SPREAD.ranks - 1], last_step=LAST_STEP))
     drill.start()
     await_acknowledged(simulation, SPREAD.ranks - 1)
-    (run,) = (file.parent for file in drill.site.store.glob(f"{SPREAD.name}/*/declaration"))
+    run = RunPaths(drill.site.store, SPREAD.name)
     for name in "cut-1.pack", "cut-2.stripe":
-        (run / "steps" / f"{0:012}" / name / "upload").mkdir(parents=True)
+        (run.step(0) / name / "upload").mkdir(parents=True)
     simulation.release_stragglers()
     drill.await_published(simulation, LAST_STEP)
     assert_kept(simulation.history(), one_fault=False)

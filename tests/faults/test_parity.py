@@ -10,6 +10,7 @@ import time
 import pytest
 
 from faults.rig.shim import Call
+from support.layout import RunPaths
 from support.processes import wait_until
 
 LEASE_S = 5
@@ -61,8 +62,7 @@ class Step:
 
     def finish(self):
         self.send(1)
-        manifests = self.site.store / self.name / "0" / "manifests"
-        wait_until(lambda: any(manifests.glob("0*")), 60, "the step to be published")
+        wait_until(RunPaths(self.site.store, self.name, "0").published, 60, "the step to be published")
         self.site.run("verify", "--allow-in-doubt", "--record", *self.records)
 
 

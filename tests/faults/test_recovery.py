@@ -17,6 +17,7 @@ from faults.rig.shim import Call, Shim
 from support.bucket import serve_bucket
 from support.build import run_program
 from support.etcd import set_space_alarm
+from support.layout import RunPaths
 from support.processes import kill_and_wait, wait_until
 from support.sized_runs import KIB, Noise, steps_of, write_step
 from support.small_run import assert_published, open_run, save
@@ -167,11 +168,12 @@ def test_new_connections_send_after_a_full_etcd_has_let_the_leases_lapse(cluster
 def test_a_run_that_returns_without_what_was_put_aside_keeps_no_helper(pool, tmp_path):
     save(open_run(pool.file, run="r"), 0)
     assert_published(pool.store, [0])
-    (pool.store / "jet/r").rename(tmp_path / "archive")
+    run = RunPaths(pool.store, "jet", "r")
+    run.home.rename(tmp_path / "archive")
     pool.down()
     shutil.rmtree(pool.store / ".removed")
     pool.up(3, "--idle-time", 1)
-    wait_until(lambda: not pool.status()["simulations"] and any(pool.store.glob(".removed/*/*/*/epochs/0*")),
+    wait_until(lambda: not pool.status()["simulations"] and any(run.set_aside(run.epochs).glob("0*")),
                what="the run to leave the pool")
     shutil.rmtree(pool.store / ".removed")
     (tmp_path / "archive").rename(pool.store / "jet/r")

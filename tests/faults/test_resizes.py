@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from faults.rig.shim import Call
+from support.layout import RunPattern
 from support.processes import wait_until
 
 INSTALL, NOMINATE, DECIDED = "<36>", "<40>", "<38>"  # As in src/helper/ledger/messages.hpp.
@@ -60,7 +61,7 @@ def test_drainer_killed_before_its_last_packs(make_drill):
     drill.await_progress()
     drill.site.grow(2)
     victim = drill.site.in_role("assembler", "lagging")
-    victim.shim.set(Call.NAME, "/lagging/first/steps/", signal=signal.SIGKILL)
+    victim.shim.set(Call.NAME, f"/{RunPattern(name='lagging', run='first').steps}/", signal=signal.SIGKILL)
     victim.signal(signal.SIGTERM)
     victim.shim.await_strike()
     victim.destroy()

@@ -7,6 +7,7 @@ import pytest
 
 import tidepool
 from faults.rig.shim import Call
+from support.layout import RunPaths
 from support.writing import noise, save
 
 FIELDS = {"u": tidepool.Field((8,), "float32", 2, lossless=True)}
@@ -42,7 +43,8 @@ def test_runs_go_on_soon_after_all_members_restart(site, sims):
 
 @pytest.mark.usefixtures("sims")
 def test_a_run_is_closed_though_its_snapshot_takes_seconds(site):
-    site.break_store(Call.NAME, "/jet-0/r/ledgers/", delay_s=3)
+    snapshots = RunPaths(site.store, "jet-0", "r").ledgers
+    site.break_store(Call.NAME, f"/{snapshots.relative_to(site.store)}/", delay_s=3)
     began = time.monotonic()
     site.run("close", "jet-0", "--run", "r", timeout=30)
     assert time.monotonic() - began < 10

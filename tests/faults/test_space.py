@@ -15,6 +15,7 @@ import tidepool
 from faults.rig.shim import Call, Shim
 from support.build import TIDEPOOL, run_program
 from support.cluster import Cluster
+from support.layout import RunPaths, RunPattern
 from support.processes import wait_until
 from support.writing import noise
 
@@ -179,7 +180,7 @@ def test_a_shared_disk_that_staging_has_filled_needs_no_deletion(shared_disk, ma
     pool.dir.mkdir()
     (pool.dir / "helpers").symlink_to(shared_disk)
     pool.run("up", "--helpers", 3, "--store", shared_disk / "store", env=os.environ | shim.variables)
-    shim.set(Call.WRITE, shared_disk / "store/large/0/steps", error=errno.EIO)
+    shim.set(Call.WRITE, RunPattern(shared_disk / "store", "large", "0").steps, error=errno.EIO)
     client = tidepool.connect(str(pool.file))
     try:
         run = open_noise(client)
@@ -279,7 +280,7 @@ def test_ballast_is_a_few_steps_though_blocks_differ_in_size(small_store, make_p
             for block in range(0 if step else 1, 64):
                 run.put(step, "tiny", block=block, start=(block,), data=np.int8([1]))
             run.flush(timeout=20)
-        last = small_store / "store/large/0/steps/000000000013"
+        last = RunPaths(small_store / "store", "large", "0").step(13)
         wait_until(lambda: disk_use(last, "*.pack") > BLOCK.nbytes / 2, what="the last step's large block")
         assert 0 < step_ballast(small_store / "store") < 4 * BLOCK.nbytes
 
@@ -318,7 +319,7 @@ def test_a_run_with_a_gap_that_fills_the_store_is_deleted_once_it_is_closed(smal
     with tidepool.connect(str(pool.file)) as client:
         save_step(open_noise(client, "next"), 0)
     tidepool.results(str(small_store / "store"))["next"].wait(0, timeout=30)
-    assert not list(small_store.glob("store/large/0/steps/*/*"))
+    assert not RunPaths(small_store / "store", "large", "0").step_files()
 
 
 @pytest.mark.parametrize("ballast", [True, False], ids=["with ballast", "without"])

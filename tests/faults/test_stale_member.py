@@ -7,6 +7,7 @@ import sys
 from faults.rig.shim import Call
 from faults.rig.site import SEEDS
 from support.build import run_program
+from support.layout import RunPaths, RunPattern
 from support.processes import wait_until
 
 # It saves a step, and then keeps the run open until its input ends.
@@ -39,7 +40,7 @@ def test_a_member_that_is_cut_off_does_not_refuse_a_restored_run(make_drill, tmp
     stale, *others = site.running()
     hosts = [helper.host for helper in others]
     with subprocess.Popen(job(1), stdin=subprocess.PIPE) as abandoned:
-        wait_until((home / "manifests/000000000001").exists, 60, "the abandoned attempt's step")
+        wait_until(RunPaths(site.store, "jet", "r").manifest(1).exists, 60, "the abandoned attempt's step")
         site.network.cut(stale.host, others=[0, *hosts])
     assert abandoned.returncode == 0
     let_leave()
@@ -47,9 +48,9 @@ def test_a_member_that_is_cut_off_does_not_refuse_a_restored_run(make_drill, tmp
     (tmp_path / "backup").rename(home)
 
     site.network.cut(job_host, others=hosts)
-    stale.shim.set(Call.OPEN, "jet/r/epochs")  # It only counts.
+    stale.shim.set(Call.OPEN, RunPattern(name="jet", run="r").epochs)  # It only counts.
     with subprocess.Popen(job(1), stdin=subprocess.DEVNULL) as restored:
         wait_until(lambda: stale.shim.has_struck() or restored.poll(), 60, "the member to look at the run")
         site.network.mend(job_host)
     assert restored.returncode == 0
-    wait_until((home / "manifests/000000000001").exists, 60, "the restored run's step")
+    wait_until(RunPaths(site.store, "jet", "r").manifest(1).exists, 60, "the restored run's step")

@@ -10,6 +10,7 @@ import pytest
 import tidepool
 from faults.rig.drill import Drill
 from faults.rig.shim import Call
+from support.layout import RunPaths
 from support.processes import wait_until
 from support.writing import noise, published, save
 
@@ -140,4 +141,4 @@ def test_a_run_is_opened_and_finished_with_two_helpers_paused(bearing_two):
         save(sim, 0, "f", 0, (0,), values)
         sim.finish(0)
         assert np.array_equal(published(site, "jet", 0)["f"][:], values)
-        wait_until(lambda: any(site.store.glob("jet/*/closed")), what="the finished run to be closed")
+        wait_until(RunPaths(site.store, "jet").closed.exists, what="the finished run to be closed")

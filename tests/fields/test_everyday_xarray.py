@@ -5,6 +5,7 @@ import pytest
 import xarray
 
 import tidepool
+from support.layout import await_run
 from support.processes import wait_until
 from support.whole_steps import Simulation
 from support.writing import noise
@@ -78,7 +79,7 @@ def test_dask_keeps_the_time_bounds_of_two_runs_apart(shared_pool, tmp_path):
     for year in "2000", "2050":
         simulation.write([0, 1], lambda step: step.put("u", np.ones(2), mean_over=2), year,
                          time_units=f"days since {year}-01-01")
-        wait_until(lambda: any((shared_pool.store / windows / year).glob("manifests/0*")))
+        wait_until(await_run(shared_pool.store, windows, year).published)
         opened.append(xarray.open_dataset(shared_pool.file, engine="tidepool", simulation=windows, chunks={}))
     bounds = xarray.concat([dataset["time_bounds"] for dataset in opened], "step").compute()
     assert bounds.dt.year.values.tolist() == [[2000, 2000], [2050, 2050]]

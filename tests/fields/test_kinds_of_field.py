@@ -12,6 +12,7 @@ import tidepool
 from support.build import run_tidepool
 from support.exports import read_series, values_of
 from support.declared_runs import datasets, write
+from support.layout import RunPaths
 from support.writing import noise, save
 from tidepool import Field
 
@@ -112,7 +113,7 @@ def test_a_static_field_outlives_old_steps_but_not_its_run(shared_pool):
     assert run[4]["depth"].attachments["slice-z.png"] == run[0]["depth"].attachments["slice-z.png"]
     run_tidepool("close", shared_pool.dir, "sea")
     assert "Deleted 3 steps" in run_tidepool("rm", shared_pool.store, "sea", "--all").stdout
-    assert not list(shared_pool.store.glob("sea/0/steps/*/*"))
+    assert not RunPaths(shared_pool.store, "sea", "0").step_files()
 
 
 def test_each_run_of_a_timeline_has_its_own_static_fields(shared_pool, tmp_path):

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from support.layout import RunPaths
 
 
 def write(pool, name, writer, number, **options):
@@ -49,7 +50,8 @@ def test_a_run_that_has_gone_on_has_an_epoch_which_that_release_refuses(upgraded
     pool, store = upgraded
 
     def version():
-        return struct.unpack_from("<H", max((store / "sea/0/epochs").glob("0*")).read_bytes(), 6)[0]
+        newest = max(RunPaths(store, "sea", "0").epochs.glob("0*"))
+        return struct.unpack_from("<H", newest.read_bytes(), 6)[0]
 
     assert version() == 1
     write(pool.file, "sea", 0, 1)

@@ -15,6 +15,7 @@ from numpy.testing import assert_array_equal
 
 import tidepool
 from support.build import run_tidepool
+from support.layout import RunPaths
 
 RHO = np.arange(48, dtype=np.float32).reshape(8, 6)
 
@@ -54,7 +55,7 @@ def test_every_kind_of_field_reads(store):
 
 
 def test_static_fields_survive_the_loss_of_the_empty_files_that_tell_of_them(store):
-    shutil.rmtree(store / "blast/0/numbers")
+    shutil.rmtree(RunPaths(store, "blast", "0").folder / "numbers")
     run_tidepool("rm", store, "blast", "--before", 41)
     assert_array_equal(tidepool.results(store)["blast"][41]["x"][...], RHO[1])
 

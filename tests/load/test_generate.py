@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from support.build import TIDEPOOL, run_tidepool
+from support.layout import RunPaths
 from support.processes import wait_until
 
 SMALL = [
@@ -145,7 +146,7 @@ def test_generate_and_verify_split_into_parts(shared_pool, tmp_path):
 def test_verify_exits_non_zero_on_a_breach(shared_pool, tmp_path):
     record = tmp_path / "record"
     shared_pool.run("generate", "--record", record, *small("--prefix", "doctored", "--run", "a"))
-    next((shared_pool.store / "doctored-1/a/manifests").glob("*1")).unlink()
+    RunPaths(shared_pool.store, "doctored-1", "a").manifest(1).unlink()
     done = shared_pool.run("verify", "--record", record, check=False)
     assert done.returncode == 1
     assert "P3 Ordered    BROKEN" in done.stdout

@@ -4,6 +4,7 @@ import contextlib
 
 import tidepool
 from open_bugs.expecting import expect, open_bug
+from support.layout import RunPaths
 from support.processes import wait_until
 from support.sized_runs import steps_of, write_step
 
@@ -14,6 +15,6 @@ def test_the_loss_of_an_open_run_s_newest_manifest_shows(pool, connect):
     for number in range(2):
         write_step(sim, number)
     wait_until(lambda: "2 published" in pool.run("status", check=False).stdout, what="both steps")
-    (pool.store / f"jet/0/manifests/{1:012}").unlink()
+    RunPaths(pool.store, "jet", "0").manifest(1).unlink()
     with contextlib.suppress(tidepool.Corrupt):
         expect(steps_of(pool) != [0], "it reads as a shorter run")

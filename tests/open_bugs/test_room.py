@@ -6,6 +6,7 @@ import tidepool
 from faults.test_space import await_full_store, small_disk
 from open_bugs.expecting import expect, expect_soon, open_bug
 from support.bucket import serve_bucket
+from support.layout import RunPaths
 from support.sized_runs import KIB, MIB, Noise
 from usage.test_quota_edges import fill_quota
 from usage.test_remains import change_an_attribute_in_each_step, declare_and_delete_runs
@@ -53,4 +54,5 @@ def test_the_attributes_of_expired_steps_go(pool, connect):
     change_an_attribute_in_each_step(pool, connect(pool.file), 1, keep_last=1)
     pool.down()
     pool.run("upkeep", "jet")
-    expect(bytes_in(pool.store / "jet/0/attributes") < 150 * KIB, "the attributes have stayed")
+    attributes = RunPaths(pool.store, "jet", "0").folder / "attributes"
+    expect(bytes_in(attributes) < 150 * KIB, "the attributes have stayed")

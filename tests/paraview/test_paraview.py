@@ -10,6 +10,7 @@ import tidepool
 from support import paraview, vtk_contents
 from support.build import run_tidepool
 from support.exports import read_series
+from support.layout import RunPattern
 from support.processes import wait_until
 from support.writing import noise, published
 
@@ -127,6 +128,7 @@ assert ids == [0, 1, 2, 3, 4], ids
 def test_reloading_shows_new_steps_and_restarts(shared_pool, pvpython, tmp_path):
     script = """
 import os, time
+import glob
 reader = TidepoolReader(FileName=STORE, Simulation="live")
 for stage, values in enumerate([[1], [1, 1, 1], [1, 2]]):
     while not os.path.exists(f"written{stage}"):
@@ -136,8 +138,9 @@ for stage, values in enumerate([[1], [1, 1, 1], [1, 2]]):
     assert times == [0, 10, 20][:len(values)], times
     assert [shown(reader, time).GetPointData().GetScalars().GetValue(0) for time in times] == values
     open(f"seen{stage}", "w").close()
-assert list(OpenDataFile(STORE + "/live/1/declaration").TimestepValues) == [0, 10, 20]
-"""
+[declaration] = glob.glob(STORE + "/DECLARATION")
+assert list(OpenDataFile(declaration).TimestepValues) == [0, 10, 20]
+""".replace("DECLARATION", str(RunPattern(name="live", run="1").declaration))
     fields = {"u": tidepool.Field((2, 2), "float32", 1, lossless=True)}
     with ThreadPoolExecutor() as threads, tidepool.connect(shared_pool.file) as pool:
         for stage, (run, first, steps) in enumerate([(1, 0, [0]), (1, 0, [10, 20]), (2, 10, [10])]):

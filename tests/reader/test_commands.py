@@ -7,6 +7,7 @@ from numpy.testing import assert_array_equal
 import tidepool
 from reader import sample
 from support.build import run_tidepool
+from support.layout import RunPaths
 
 
 def test_ls(store):
@@ -19,7 +20,7 @@ def test_ls(store):
 
 
 def test_ls_lists_the_others_beside_a_damaged_simulation(own_store):
-    (own_store / "died/0/declaration").write_bytes(b"junk")
+    RunPaths(own_store, "died", "0").declaration.write_bytes(b"junk")
     done = run_tidepool("ls", own_store, check=False)
     assert done.returncode == 1 and "died" in done.stderr and "wide" in done.stdout
 
@@ -79,7 +80,7 @@ def test_salvage(store, tmp_path):
 
 
 def test_salvage_fails_and_names_saved_blocks_that_are_gone(own_store, tmp_path):
-    (own_store / "died/0/steps/000000000001/b.pack").unlink()
+    (RunPaths(own_store, "died", "0").step(1) / "b.pack").unlink()
     done = run_tidepool("salvage", own_store, "died", tmp_path, check=False)
     assert done.returncode == 1 and "block 3 of 't': its record is not in the store" in done.stdout
     assert not list(tmp_path.rglob("*.npy"))

@@ -9,6 +9,7 @@ from numpy.testing import assert_array_equal
 from reader import sample
 from support.build import run_tidepool
 from support.exports import read_series, values_of
+from support.layout import RunPaths
 
 
 @pytest.mark.parametrize("consolidated", [True, False])
@@ -73,6 +74,6 @@ def test_nothing_is_overwritten_and_a_failure_leaves_nothing(own_store, tmp_path
     (tmp_path / "mine").write_text("kept")
     assert "already holds files" in export_to(tmp_path).stderr
     assert export_to(tmp_path / "mine").returncode == 1
-    (own_store / "jet/again/steps/000000000002/all.pack").unlink()
+    (RunPaths(own_store, "jet", "again").step(2) / "all.pack").unlink()
     assert "is missing" in export_to(tmp_path / "out").stderr
     assert [path.read_text() for path in tmp_path.iterdir()] == ["kept"]

@@ -10,6 +10,7 @@ import xarray
 
 import tidepool
 from support.build import run_tidepool
+from support.layout import RunPaths
 from support.writing import save
 
 FIELDS = {"u": tidepool.Field((4,), "float32", blocks=2, lossless=True)}
@@ -52,15 +53,15 @@ def test_an_open_run_says_so_unless_the_range_is_whole(store, tmp_path):
 
 
 def test_a_closed_run_names_its_incomplete_steps(own_store, tmp_path):
-    (own_store / "died/0/closed").touch()
+    RunPaths(own_store, "died", "0").closed.touch()
     said = export(own_store, "died", tmp_path)[1]
     assert "1 unpublished steps, from 15" in said and "tidepool salvage" in said
 
 
 def test_export_waits_for_steps_that_are_being_published(own_store, tmp_path):
-    run = own_store / "jet/again"
-    (run / "closed").unlink()
-    late = sorted((run / "manifests").iterdir())[1:]
+    run = RunPaths(own_store, "jet", "again")
+    run.closed.unlink()
+    late = sorted(run.manifests.iterdir())[1:]
     for manifest in late:
         manifest.rename(tmp_path / manifest.name)
 
@@ -68,7 +69,7 @@ def test_export_waits_for_steps_that_are_being_published(own_store, tmp_path):
         for manifest in late:
             time.sleep(0.5)
             (tmp_path / manifest.name).rename(manifest)
-        (run / "closed").touch()
+        run.closed.touch()
 
     publisher = threading.Thread(target=publish)
     publisher.start()

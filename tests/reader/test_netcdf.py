@@ -13,6 +13,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 from reader import sample
 from reader.exporting import export
 from support.build import BUILD, run_program
+from support.layout import RunPaths
 from support.writing import noise
 from tidepool import Field
 
@@ -141,7 +142,7 @@ def test_nothing_is_overwritten_and_a_failure_leaves_nothing(own_store, tmp_path
         (tmp_path / name).write_text("kept")
     assert "exists" in failure("mine")
     assert "another command" in failure("busy")
-    (own_store / "jet/again/steps/000000000002/all.pack").unlink()
+    (RunPaths(own_store, "jet", "again").step(2) / "all.pack").unlink()
     assert "is missing" in failure("out.nc")
     assert [path.read_text() for path in tmp_path.iterdir()] == ["kept", "kept"]
 

@@ -11,6 +11,7 @@ from numpy.testing import assert_array_equal
 
 import tidepool
 from reader import sample
+from support.layout import RunPaths
 
 
 class FolderAsBucket(http.server.BaseHTTPRequestHandler):
@@ -97,15 +98,16 @@ def test_a_step_of_a_timeline_is_found_without_a_list_of_steps(bucket, store):
 
 
 def test_waiting_lists_no_manifests(bucket, store):
-    jet = shutil.copytree(store / "jet", bucket.folder / "bucket/live/jet") / "again"
-    (jet / "closed").unlink()
-    last = max((jet / "manifests").iterdir())
-    last.rename(jet / "later")
+    shutil.copytree(store / "jet", bucket.folder / "bucket/live/jet")
+    jet = RunPaths(bucket.folder / "bucket/live", "jet", "again")
+    jet.closed.unlink()
+    last = max(jet.manifests.iterdir())
+    last.rename(jet.folder / "later")
     results = tidepool.results(f"s3://bucket/live?endpoint=http://127.0.0.1:{bucket.server_port}")
     steps = results.timeline("jet").follow(start=150, timeout=1)
     assert next(steps).number == 150
     bucket.asked = []
-    (jet / "later").rename(last)
+    (jet.folder / "later").rename(last)
     assert next(steps).number == 200
     for wait in steps.__next__, lambda: results["jet"].wait(timeout=0.2):
         with pytest.raises(TimeoutError):

@@ -14,6 +14,7 @@ import tidepool
 from reader import sample
 from support.bucket import serve_bucket
 from support.build import run_tidepool
+from support.layout import RunPaths
 from support.writing import noise, uneven_blocks
 
 MANY = 65  # One more than are read at once.
@@ -142,8 +143,10 @@ def served(many, monkeypatch):
     """Those runs on a server that notes the keys `asked` for."""
     with serve_bucket(monkeypatch) as server:
         server.socket.listen(128)
-        for name, part in itertools.product(["declared", "whole"], ["*", "[mn]*/*", "steps/*/*"]):
-            files = [path for path in (many / name / "0").glob(part) if path.name[0] != "."]
+        for name in "declared", "whole":
+            run = RunPaths(many, name, "0")
+            found = [path for part in ("*", "[mn]*/*", "steps/*/*") for path in run.folder.glob(part)]
+            files = [path for path in [*run.identity, *found] if path.name[0] != "."]
             server.objects.update({str(path.relative_to(many)): path.read_bytes()
                                    for path in files if path.is_file()})
         server.asked = []
@@ -178,7 +181,8 @@ def test_many_steps_are_read_at_once_in_a_few_requests_each(served, tmp_path, na
     if how in ("series", "xarray"):
         assert_array_equal(found, np.arange(MANY) + 5)
     each = 2 + (name == "whole") + (how != "series")
-    looks = served.asked.count(f"{name}/0/declaration")  # Whether the folder still has the same run.
+    # Whether the folder still has the same run.
+    looks = served.asked.count(str(RunPaths(served, name, "0").declaration))
     assert looks <= 16
     assert len(served.asked) - looks < each * MANY + 30, collections.Counter(served.asked).most_common(5)
 

@@ -14,6 +14,7 @@ from numpy.testing import assert_array_equal
 import tidepool
 from reader import sample
 from support.build import BUILD, ROOT, run_program, run_tidepool
+from support.layout import RunPaths
 
 WAITING = """
 #include <stdio.h>
@@ -108,7 +109,7 @@ def test_a_folder_that_hangs_holds_neither_a_wait_nor_ctrl_c(own_store):
               "signal.siginterrupt(signal.SIGALRM, False)\n"
               "signal.setitimer(signal.ITIMER_REAL, 0.2)\n"
               "run.closed()")
-    os.mkfifo(own_store / "died" / tidepool.results(own_store)["died"].run / "closed")
+    os.mkfifo(RunPaths(own_store, "died", tidepool.results(own_store)["died"].run).closed)
     done = subprocess.run([sys.executable, "-c", script, own_store], capture_output=True, timeout=60,
                           env={**os.environ, "PYTHONPATH": str(BUILD / "python")})
     assert done.stdout == b"timed out\n" and b"KeyboardInterrupt" in done.stderr

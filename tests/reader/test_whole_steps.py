@@ -13,6 +13,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 import tidepool
 from support.build import run_tidepool
+from support.layout import RunPaths
 
 GRID = np.random.default_rng(0).random((4, 6, 8), np.float32)
 NAMES = (f"sim{n}" for n in itertools.count())
@@ -183,7 +184,7 @@ def test_unreadable_attributes_hold_up_no_later_step(job, harm):
     given = [{"title": "a" * 1000}, {"stage": 1, "note": "b" * 100}, {"stage": 1}, {"stage": 2}]
     for number in 0, 1:
         job.publish(number, halves, attributes=given[number])
-    file = job.pool.store / job.name / f"0/attributes/{1:012}"
+    file = RunPaths(job.pool.store, job.name, "0").numbered("attributes", 1)
     intact = file.read_bytes()
     harm(file)
     for number in 2, 3:

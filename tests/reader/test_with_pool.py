@@ -11,6 +11,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 import tidepool
 from support.build import run_tidepool
+from support.layout import RunPaths
 
 SHAPE = (8, 10, 12)
 BOUND = 1e-3
@@ -109,7 +110,7 @@ def test_salvage_fails_if_blocks_were_saved_after_the_snapshot(pool, tmp_path):
         pool.down()
 
     save_and_stop(0)
-    ledgers = pool.store / "resumed/0/ledgers"
+    ledgers = RunPaths(pool.store, "resumed", "0").ledgers
     shutil.copytree(ledgers, tmp_path / "ledgers")
     pool.up()
     save_and_stop(1)

@@ -8,6 +8,7 @@ from numpy.testing import assert_array_equal
 
 import tidepool
 from reader import sample
+from support.layout import RunPaths
 
 pytestmark = pytest.mark.filterwarnings("ignore::tidepool.LeftOutWarning")
 
@@ -73,7 +74,7 @@ def test_lazy_slices_with_negative_strides(store, stride):
 
 @pytest.mark.parametrize("chunks", [None, {}])
 def test_reads_nothing_until_asked_and_then_only_that_step(own_store, chunks):
-    (own_store / "jet/again/steps/000000000000/all.pack").unlink()
+    (RunPaths(own_store, "jet", "again").step(0) / "all.pack").unlink()
     rho = open_jet(own_store, drop_variables="u", chunks=chunks)["rho"]
     assert_array_equal(rho.sel(step=150), sample.jet("rho", 150))
     with pytest.raises(tidepool.Corrupt):
@@ -106,7 +107,7 @@ def test_dask_tells_apart_runs_that_the_same_arguments_opened(own_store, tmp_pat
         jet = xarray.open_dataset(own_store, engine="tidepool", simulation="jet", **lazily)
         return jet.chunk()["rho"].isel(step=0, drop=True)
 
-    (own_store / "jet/first/manifests/000000000003").unlink()  # So that both runs have one shape.
+    RunPaths(own_store, "jet", "first").manifest(3).unlink()  # So that both runs have one shape.
     shutil.move(own_store / "jet/again", tmp_path)
     old = newest()
     shutil.move(tmp_path / "again", own_store / "jet")

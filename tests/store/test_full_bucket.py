@@ -10,6 +10,7 @@ import tidepool
 from reader import sample
 from support.bucket import serve_bucket
 from support.build import ROOT, run_tidepool
+from support.layout import RunPaths, matches
 
 
 @pytest.fixture
@@ -23,7 +24,7 @@ def test_steps_are_deleted_and_their_room_is_freed(bucket):
     bucket.full = True
     done = run_tidepool("rm", bucket.location, "jet", "--run", "again", "--before", 200)
     assert "Deleted 2 steps" in done.stdout and "takes no write yet" in done.stderr
-    assert {key.split("/")[3] for key in bucket.objects if "again/steps/" in key} == {"000000000002"}
+    assert {int(key.parent.name) for key in RunPaths(bucket, "jet", "again").step_files()} == {2}
     timeline = tidepool.results(bucket.location).timeline("jet")
     assert timeline.steps() == [0, 50, 200]
     assert_array_equal(timeline[200]["rho"][...], sample.jet("rho", 200))
@@ -44,7 +45,7 @@ def steps_of(bucket, run):
 
 @pytest.mark.parametrize("run, other", [("first", "again"), ("again", "first")], ids=["closed", "idle"])
 def test_so_are_those_of_a_run_that_an_earlier_release_declared(released, run, other):
-    claim = f"jet/{run}/claims/000000000000"
+    claim = str(RunPaths(released, "jet", run).numbered("claims", 0))
     owner, holder = released.objects["jet/.owner"], released.objects[claim]
     kept, others = steps_of(released, run)[1:], steps_of(released, other)
     size = sum(map(len, released.objects.values()))
@@ -58,7 +59,8 @@ def test_so_are_those_of_a_run_that_an_earlier_release_declared(released, run, o
 
 def drop_snapshots(bucket, run):
     """As it was before it first went idle."""
-    for key in [key for key in bucket.objects if f"{run}/ledgers/" in key or key.endswith(".free")]:
+    snapshots = RunPaths(bucket, "jet", run).ledgers
+    for key in [key for key in bucket.objects if matches(key, snapshots) or key.endswith(".free")]:
         del bucket.objects[key]
 
 
@@ -84,9 +86,10 @@ def test_a_lost_pack_of_such_a_run_is_no_deletion(released, run, step, live, cop
     before = steps_of(released, run)
     if live:
         drop_snapshots(released, run)
+    folder = RunPaths(released, "jet", run).step(step)
     if copied:
         del released.objects["jet/.owner"]
-    del released.objects[max(key for key in released.objects if f"{run}/steps/{step:012}" in key)]
+    del released.objects[max(key for key in released.objects if matches(key, folder))]
     assert steps_of(released, run) == before
 
 
@@ -94,7 +97,7 @@ def test_a_name_with_a_damaged_declaration_and_no_owner_takes_new_runs(make_pool
     with tarfile.open(ROOT / "tests/reader/released/store.tar.xz") as archive:
         archive.extractall(tmp_path)
     (tmp_path / "store/jet/.owner").unlink()
-    (tmp_path / "store/jet/first/declaration").write_bytes(b"damaged")
+    RunPaths(tmp_path / "store", "jet", "first").declaration.write_bytes(b"damaged")
     pool = make_pool(3, "--store", tmp_path / "store")
     with tidepool.connect(str(pool.file)) as client:
         run = client.open("jet", run="new", fields={"u": tidepool.Field((1,), "int8", 1)})

@@ -11,6 +11,7 @@ import pytest
 import tidepool
 from support.bucket import serve_bucket
 from support.build import run_tidepool
+from support.layout import RunPaths
 from support.processes import wait_until
 
 
@@ -122,13 +123,14 @@ def test_a_pack_that_lands_after_its_run_is_deleted_is_removed(bucket, make_pool
 
 def test_so_is_one_that_lands_just_before_the_run_is_marked_as_deleted(bucket, make_pool):
     def land_first(key):
-        if key == "jet/r/deleted":
-            bucket.objects["jet/r/steps/000000000000/late.pack"] = b"Its writer has found no mark."
+        if key == str(run.deleted):
+            bucket.objects[str(run.step(0) / "late.pack")] = b"Its writer has found no mark."
         return False
 
     pool = make_pool(3, "--store", bucket.location)
     save(pool, [(0, 0)], 1)
     pool.run("close", "jet")
+    run = RunPaths(bucket, "jet", "r")
     bucket.refuses = land_first
     run_tidepool("rm", bucket.location, "jet", "--all")
     assert not any("/steps/" in key for key in list(bucket.objects))

@@ -7,6 +7,7 @@ import pytest
 
 import tidepool
 from support.bucket import serve_bucket
+from support.layout import RunPattern, matches
 from support.small_run import assert_published, open_run, save
 
 
@@ -35,7 +36,7 @@ class Turns:
             return
         turn = max(self.answered) + 1
         time.sleep(0.3)
-        if (method, key) == ("PUT", self.last_key):
+        if method == "PUT" and matches(key, self.last_key):
             self.count = turn
             self.opened.set()
         self.answered.append(turn)
@@ -49,7 +50,7 @@ def test_a_new_run_opens_in_15_requests_in_turn(monkeypatch, make_pool, earlier_
         with tidepool.connect(str(pool.file), open_timeout=120) as client:
             for run in range(earlier_runs):
                 client.open("jet", run=str(run), fields=fields)
-            bucket.before_answer = turns = Turns("jet/new/epochs/000000000001")
+            bucket.before_answer = turns = Turns(RunPattern(name="jet", run="new").epoch(1))
             client.open("jet", run="new", fields=fields)
             assert turns.opened.wait(30)
             bucket.before_answer = lambda _method, _key: None

@@ -10,6 +10,7 @@ import pytest
 import tidepool
 from support.bucket import serve_bucket
 from support.dashboard import running_dashboard
+from support.layout import RunPaths
 from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
 
@@ -145,7 +146,7 @@ def test_an_empty_plugin_folder_makes_only_the_first_step_wait(make_pool, tmp_pa
             sim.put(step, "u", 0, (0,), np.zeros(4, "float32"))
             sim.flush(timeout=60)
             began = time.monotonic()
-            wait_until((pool.store / f"jet/r/manifests/{step:012}").exists, 60)
+            wait_until(RunPaths(pool.store, "jet", "r").manifest(step).exists, 60)
             seconds.append(time.monotonic() - began)
             result = tidepool.results(pool.store)["jet"].wait(step, timeout=60)
             assert "is not installed" in result.analysis["u"]["plugins"]["profile"]["error"]

@@ -6,6 +6,7 @@ import numpy as np
 
 import tidepool
 from support.bucket import serve_bucket
+from support.layout import RunPattern, matches
 from support.processes import wait_until
 
 FIELDS = {"u": tidepool.Field((2,), "int8", 2)}
@@ -29,7 +30,7 @@ def test_a_resume_that_failed_does_not_keep_the_run_from_another_pool(monkeypatc
             sim.put(0, "u", 0, (0,), np.int8([0]))
         first.down()
         first.up()
-        bucket.refuses = lambda key: "/epochs/" in key
+        bucket.refuses = lambda key: matches(key, RunPattern().epochs)
         client = tidepool.connect(first.file, uplink="private")
         client.open("jet", run="r", fields=FIELDS)
         client.close(timeout=0)

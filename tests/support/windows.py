@@ -1,12 +1,12 @@
 """Statistics over steps, as NumPy has them."""
 
-import glob
 import warnings
 
 import numpy as np
 from numpy.testing import assert_array_equal
 
 import tidepool
+from support.layout import RunPaths
 from support.processes import wait_until
 
 STATISTICS = {"mean": np.nanmean, "variance": np.nanvar, "min": np.nanmin, "max": np.nanmax}
@@ -27,9 +27,7 @@ def wait_for_steps(run, steps):
 
 
 def steps_with_files(pool, name):
-    """Path.glob would fail on a folder that is deleted meanwhile."""
-    files = glob.glob("*/*", root_dir=pool.store / name / "0/steps", include_hidden=True)
-    return sorted({int(file.split("/")[0]) for file in files})
+    return sorted({int(file.parent.name) for file in RunPaths(pool.store, name, "0").step_files()})
 
 
 def check_window(window, name, sent, statistics=STATISTICS):

@@ -9,6 +9,7 @@ import pytest
 import tidepool
 from faults.conftest import make_drill  # noqa: F401
 from faults.rig.members import FAKETIME
+from support.layout import RunPaths
 from support.processes import wait_until
 from support.windows import wait_for_steps
 
@@ -22,7 +23,7 @@ def write(pool, names, **rule):
             with client.open(name, "0", writer=0, writers=1, **rule).step(0) as step:
                 step.put("u", np.ones(4))
     for name in names:
-        wait_until((pool.store / f"{name}/0/manifests/{0:012}").exists)
+        wait_until(RunPaths(pool.store, name, "0").manifest(0).exists)
     return [tidepool.results(pool.store)[name] for name in names]
 
 

@@ -9,6 +9,7 @@ import pytest
 
 import tidepool
 from support.bucket import serve_bucket
+from support.layout import RunPaths, RunPattern, matches
 from support.processes import wait_until
 from support.windows import steps_with_files, wait_for_steps
 from support.writing import noise, paused, published
@@ -25,21 +26,22 @@ def write(pool, name, steps, file=None, static=False, field={}, **rule):
                 step.put("u", CELLS + number, **field)
                 if static and number == 0:
                     step.put("mask", CELLS, static=True)
-    wait_until((pool.store / f"{name}/0/manifests/{number:012}").exists)
+    wait_until(RunPaths(pool.store, name, "0").manifest(number).exists)
     return tidepool.results(pool.store)[name]
 
 
 def test_a_step_that_waited_for_the_store_has_its_whole_life(make_pool, monkeypatch):
     with serve_bucket(monkeypatch) as bucket:
-        pool, manifest = make_pool(3, "--store", bucket.location), "jet/0/manifests/000000000000"
-        bucket.refuses = lambda key: key == manifest
+        pool, manifest = make_pool(3, "--store", bucket.location), RunPattern(name="jet").manifest(0)
+        bucket.refuses = lambda key: matches(key, manifest)
         with tidepool.connect(pool.file) as client:
             with client.open("jet", "0", writer=0, writers=1, expire_after=4).step(0) as step:
                 step.put("u", CELLS)
         time.sleep(6)
         began = time.monotonic()
         bucket.refuses = lambda key: False
-        wait_until(lambda: bucket.objects.get(manifest) == b"", 60, "the step to expire")
+        key = str(RunPaths(bucket, "jet", "0").manifest(0))
+        wait_until(lambda: bucket.objects.get(key) == b"", 60, "the step to expire")
         assert time.monotonic() - began >= 4
         pool.down()
 
@@ -50,7 +52,7 @@ def test_the_last_steps_and_the_static_fields_stay(shared_pool):
         wait_for_steps(run, [0, end - 2, end - 1])
     wait_until(lambda: steps_with_files(shared_pool, "last") == [0, 7, 8])
     assert list(run[8]["mask"][...]) == list(CELLS)
-    assert len(list(shared_pool.store.glob("last/0/deleted-*"))) == 1
+    assert len(list(RunPaths(shared_pool.store, "last", "0").folder.glob("deleted-*"))) == 1
 
 
 def test_a_step_goes_no_sooner_than_its_age_and_then_its_closed_run(shared_pool):
@@ -86,8 +88,9 @@ def test_a_rule_that_is_ended_or_damaged_deletes_nothing(shared_pool):
     shared_pool.run("expire", "saved", "--never")
     run = write(shared_pool, "saved", range(1, 3), keep_last=1)
     shared_pool.run("upkeep", "saved")
-    (shared_pool.store / "saved/0/expiry").write_bytes(b"")
-    assert "saved/0/expiry" in shared_pool.refusal("upkeep", "saved")
+    rule = RunPaths(shared_pool.store, "saved", "0").folder / "expiry"
+    rule.write_bytes(b"")
+    assert str(rule.relative_to(shared_pool.store)) in shared_pool.refusal("upkeep", "saved")
     assert run.steps() == [0, 1, 2]
 
 

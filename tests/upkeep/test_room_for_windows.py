@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from faults.test_space import small_disk
+from support.layout import RunPaths
 from support.processes import wait_until
 from support.sized_runs import MIB, random_words, steps_of
 from support.writing import published
@@ -20,7 +21,7 @@ def test_a_window_takes_the_room_of_the_ballast_unless_a_run_relies_on_it(disk, 
     pool.store = disk / "store"
     client = connect(pool.file)
     client.open("other", "0", writer=0, writers=1)
-    ahead, ballast = pool.store / f"other/0/steps/{2:012}", pool.store / ".ballast/steps-0"
+    ahead, ballast = RunPaths(pool.store, "other", "0").step(2), pool.store / ".ballast/steps-0"
     ahead.mkdir(parents=True)
     sim = client.open("sea", writer=0, writers=1)
     with sim.step(0) as step:

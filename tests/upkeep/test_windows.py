@@ -10,6 +10,7 @@ from numpy.testing import assert_array_equal
 import tidepool
 from support.build import BUILD, run_program
 from support.exports import read_series, values_of
+from support.layout import RunPaths, await_run
 from support.processes import wait_until
 from support.windows import all_over, check_window, closed_windows, steps_with_files, wait_for_steps
 from support.writing import noise, published, uneven_blocks
@@ -179,7 +180,7 @@ def test_a_damaged_step_holds_its_window_and_snapshots_until_it_is_mended(shared
         put_number(step, n, drop_snapshots=True)
 
     snapshots = write(shared_pool, "hurt", range(3), put, finish=False)
-    packs = {pack: pack.read_bytes() for pack in shared_pool.store.glob("hurt/0/steps/*1/*.pack")}
+    packs = {pack: pack.read_bytes() for pack in RunPaths(shared_pool.store, "hurt").step(1).glob("*.pack")}
     for pack, contents in packs.items():
         pack.write_bytes(bytes(len(contents)))
     write(shared_pool, "hurt", [3], put, finish=False)
@@ -242,14 +243,14 @@ def test_windows_are_idle_when_their_run_is(pool, name):
     assert windows.state() == "open"
     pool.down()
     assert [step.number for step in windows.follow(timeout=20, until_idle=True)] == [0]
-    (pool.store / windows.name / f"0/manifests/{0:012}").unlink()  # As if it were still due.
+    RunPaths(pool.store, windows.name, "0").manifest(0).unlink()  # As if it were still due.
     assert windows.state() == "open"
 
 
 def test_a_damaged_manifest_may_ask_for_any_window(shared_pool):
     run = write(shared_pool, "unread", range(4), lambda step, n: step.put("u", [n]))
     wait_until(run.closed)
-    (shared_pool.store / f"unread/0/manifests/{1:012}").write_text("damaged")
+    RunPaths(shared_pool.store, "unread", "0").manifest(1).write_text("damaged")
     shared_pool.run("expire", "unread", "--keep-last", 1)
     assert "manifests" in shared_pool.refusal("upkeep", "unread") and run.steps() == [0, 1, 2, 3]
     shared_pool.run("rm", "unread", "--before", 2)
@@ -368,7 +369,7 @@ def test_a_window_does_not_keep_an_attribute_that_its_steps_have_disputed(shared
             for number, phase in enumerate([7, 7, writer, writer]):
                 with sim.step(number, attributes={"phase": phase}) as step:
                     step.put("u", np.ones(1), (writer,), (2,), mean_over=2, attributes={"phase": phase})
-    wait_until(lambda: any(shared_pool.store.glob("disputed.over2/*/manifests/0*")), what="a window")
+    wait_until(await_run(shared_pool.store, "disputed.over2").published, what="a window")
     for number, phase in (0, 7), (2, None):
         step = published(shared_pool, "disputed.over2", number)
         assert step.attributes.get("phase") == step["u_mean"].attributes.get("phase") == phase

@@ -10,6 +10,7 @@ import pytest
 
 import tidepool
 from support.build import run_tidepool
+from support.layout import RunPaths, await_run
 from support.processes import kill_and_wait, wait_until
 from support.windows import all_over, check_window, closed_windows, steps_with_files, wait_for_steps
 from support.writing import noise
@@ -35,8 +36,8 @@ def check(pool, count, has_late_packs=False):
         check_window(windows[first], "u", sent, ["mean"])
     wait_for_steps(tidepool.results(pool.store)["jet"], [])
     wait_until(lambda: not glob.glob(f"{pool.store}/.upkeep/runs/*"), timeout=120, what="the work to end")
-    left = glob.glob(f"{pool.store}/jet/0/steps/*/*", include_hidden=True)
-    assert not [file for file in left if not (has_late_packs and ".pack" in file)]
+    left = RunPaths(pool.store, "jet", "0").step_files()
+    assert not [file for file in left if not (has_late_packs and ".pack" in file.name)]
     wait_until(lambda: not steps_with_files(pool, "jet"), timeout=120, what="late packs to go")
 
 
@@ -44,7 +45,7 @@ def test_helpers_die_pause_and_leave_while_windows_are_computed(make_pool):
     pool = make_pool(5)
 
     def amid(window):
-        wait_until((pool.store / f"jet.over3/0/steps/{window:012}").exists, timeout=120)
+        wait_until(await_run(pool.store, "jet.over3", "0", timeout=120).step(window).exists, timeout=120)
 
     with tidepool.connect(pool.file) as client:
         sim = client.open("jet", "0", fields=FIELDS)
@@ -89,7 +90,7 @@ def test_rivals_with_no_pool_publish_each_window_once(make_pool):
         list(threads.map(lambda _: pool.run("upkeep", "jet"), range(4)))
     pool.run("upkeep", "jet")
     check(pool, 11)
-    assert len(list(pool.store.glob("jet.over3/0/steps/*/*"))) == 4 * 3
+    assert len(RunPaths(pool.store, "jet.over3", "0").step_files()) == 4 * 3
 
 
 def test_a_store_on_s3(make_pool, s3_server):
@@ -119,7 +120,7 @@ def test_a_rank_that_missed_its_answer_learns_that_a_dropped_step_was_saved(make
 
     send(1)
     for name in "blocks", "whole":
-        manifest = pool.store / f"{name}/0/manifests/{0:012}"
+        manifest = RunPaths(pool.store, name, "0").manifest(0)
         wait_until(lambda: manifest.exists() and manifest.stat().st_size == 0, timeout=120)
     pool.down()
     pool.up()
@@ -128,4 +129,4 @@ def test_a_rank_that_missed_its_answer_learns_that_a_dropped_step_was_saved(make
         send(2)
     pool.run("close", "blocks")
     pool.run("rm", "blocks", "--all")
-    assert not any(pool.store.glob("blocks/0/digests/*"))
+    assert not any(RunPaths(pool.store, "blocks", "0").folder.glob("digests/*"))

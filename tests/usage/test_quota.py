@@ -12,6 +12,7 @@ from faults.test_space import BLOCK, BLOCKS, leaving_gaps, open_noise, save_step
 from support.bucket import serve_bucket
 from support.build import run_tidepool
 from support.cluster import SEEDS
+from support.layout import RunPaths
 from support.processes import wait_until
 from usage.users import as_user, usage_of
 
@@ -62,7 +63,7 @@ def test_a_quota_counts_closed_runs_and_outlasts_etcd(cluster):
         old = open_noise(client, "old")
         save_step(old, 0)
     cluster.run("close", "old")
-    unpublished = cluster.store / "old/0/steps/000000000009"
+    unpublished = RunPaths(cluster.store, "old", "0").step(9)
     unpublished.mkdir()
     with open(unpublished / "sparse.pack", "wb") as file:
         file.truncate(10**9)

@@ -5,6 +5,7 @@ import pytest
 
 import tidepool
 from support.bucket import serve_bucket
+from support.layout import RunPaths
 from support.processes import wait_until
 from support.sized_runs import KIB, MIB, steps_of, write_step
 from support.writing import published
@@ -85,7 +86,7 @@ def test_steps_that_were_deleted_from_a_full_store_are_saved_when_sent_again(mak
 
 def test_a_late_date_goes_with_its_step(pool, connect):
     change_an_attribute_in_each_step(pool, connect(pool.file), 1)
-    dates = [pool.store / f"jet/0/late/{step:012}" for step in range(2)]
+    dates = [RunPaths(pool.store, "jet", "0").numbered("late", step) for step in range(2)]
     dates[0].parent.mkdir(exist_ok=True)
     for date in dates:
         date.write_text("a date")

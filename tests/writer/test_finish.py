@@ -11,6 +11,7 @@ import pytest
 
 import tidepool
 from support.launchers import OPEN_MPI
+from support.layout import RunPaths, runs_of
 from support.processes import is_running, wait_until
 from support.writing import paused, save
 from writer.ranks import (assert_passes, assert_quiet, assert_told, launch, run, slow_rank, store_away,
@@ -21,7 +22,8 @@ BLOCK = np.ones(4, "float32")
 
 
 def marks(pool, name):
-    return [mark for mark in ("finished", "closed") if any((pool.store / name).glob(f"*/{mark}"))]
+    runs = runs_of(pool.store, name)
+    return [mark for mark in ("finished", "closed") if any(getattr(run, mark).exists() for run in runs)]
 
 
 def assert_finished(pool, name, steps):
@@ -267,7 +269,7 @@ def test_a_run_reads_as_idle_only_once_its_saved_blocks_are_in_the_store(make_po
     results = tidepool.results(pool.store)["jet"]
 
     def stored():
-        return len({pack.parent for pack in pool.store.glob("jet/*/steps/*/*.pack")})
+        return len({pack.parent for pack in RunPaths(pool.store, "jet").step_files("*.pack")})
 
     for pid in others:
         os.kill(pid, signal.SIGSTOP)

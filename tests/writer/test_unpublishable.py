@@ -12,6 +12,7 @@ import pytest
 import tidepool
 from support.build import BUILD, run_program
 from support.launchers import MPICH, OPEN_MPI
+from support.layout import RunPaths
 from support.processes import is_running, wait_until
 from support.writing import paused, published
 from writer.ranks import (assert_passes, assert_quiet, assert_told, command, environment, judged, launch, run,
@@ -79,7 +80,7 @@ def test_what_a_rank_said_as_it_left_outlasts_a_handover(make_pool, move_ledgers
     move_ledgers(pool)
     assert_told(run(pool, "jet", "start(3); put([0], rank)", **under_srun(1, 2)), "the first being block 2")
     assert_quiet(run(pool, "ends", "start(2); put([0], rank)", **under_srun(1, 2)))
-    wait_until(lambda: any(pool.store.glob("ends/*/finished")), what="the run to be finished")
+    wait_until(RunPaths(pool.store, "ends").finished.exists, what="the run to be finished")
 
 
 def test_and_so_does_a_long_roster_through_two_crashes(make_pool):
@@ -126,7 +127,7 @@ def test_compiled_programs_are_told_and_can_finish(shared_pool, language, progra
     assert_told(write("hole", 0, 3), "no block covers the hole")
     assert_quiet(write("right", 0, 4))
     assert steps(shared_pool, f"{language}-right") == [0, 1, 2]
-    assert len(list(shared_pool.store.glob(f"{language}-right/*/finished"))) == 1
+    assert RunPaths(shared_pool.store, f"{language}-right").finished.exists()
 
 
 @pytest.mark.parametrize("verb", ["put", "send"])

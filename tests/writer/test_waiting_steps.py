@@ -10,6 +10,7 @@ import pytest
 import tidepool
 from open_bugs.expecting import expect, open_bug
 from support.bucket import serve_bucket
+from support.layout import RunPattern, matches
 from support.sized_runs import KIB, MIB
 from support.writing import paused, published
 from writer.ranks import judged
@@ -87,7 +88,7 @@ def test_finish_waits_for_a_slow_close(make_pool, connect, monkeypatch, seconds)
         sim.step(0).submit()
         tidepool.results(bucket.location)["jet"].wait(0, timeout=30)
         until = time.monotonic() + seconds
-        bucket.refuses = lambda key: "/ledgers/" in key and time.monotonic() < until
+        bucket.refuses = lambda key: matches(key, RunPattern().ledgers) and time.monotonic() < until
         sim.finish(0)
         assert any(key.endswith("/closed") for key in list(bucket.objects))
 

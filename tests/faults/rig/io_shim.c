@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdatomic.h>
@@ -44,9 +45,8 @@ __attribute__((constructor)) static void map_rule(void) {
 
 static int watches(int call) { return rule != NULL && (rule->calls & call) != 0; }
 
-// Applies the rule. If the call is to fail, sets errno.
-static int fails(const void* subject, size_t size) {
-  if (memmem(subject, size, rule->text, strlen(rule->text)) == NULL) return 0;
+// Applies the rule to a call that matches. If the call is to fail, sets errno.
+static int strikes(void) {
   const int earlier = atomic_fetch_add(&rule->matches, 1);
   if (earlier < rule->skipped) return 0;
   if (earlier == rule->skipped && rule->signal != 0) (void)raise(rule->signal);
@@ -54,6 +54,10 @@ static int fails(const void* subject, size_t size) {
   if (rule->error == 0) return 0;
   errno = rule->error;
   return 1;
+}
+
+static int fails(const void* subject, size_t size) {
+  return memmem(subject, size, rule->text, strlen(rule->text)) != NULL && strikes();
 }
 
 // `name` is relative to `file`, as in openat().
@@ -65,7 +69,9 @@ static int fails_at(int call, int file, const char* name) {
   (void)snprintf(link, sizeof link, "/proc/self/fd/%d", file);
   if (file != AT_FDCWD && readlink(link, folder, sizeof folder - 1) < 0) return 0;
   (void)snprintf(path, sizeof path, "%s/%s", folder, name);
-  return fails(path, strlen(path));
+  char pattern[sizeof rule->text + 2];
+  (void)snprintf(pattern, sizeof pattern, "*%s*", rule->text);
+  return fnmatch(pattern, path, 0) == 0 && strikes();
 }
 
 static int open_with(int folder, const char* name, int flags, va_list rest) {

@@ -36,7 +36,10 @@ class Shim:
         self.variables = {"LD_PRELOAD": str(LIBRARY), "IO_SHIM_RULE": str(file)}
 
     def set(self, calls, text, *, skipped=0, delay_s=0, error=0, signal=0):
-        """For these calls, if their path or the bytes that they send hold the text."""
+        """For these calls, if their path or the bytes that they send hold the text.
+
+        In a path, `*` stands for anything.
+        """
         self._rule[:] = RULE.pack(0, 0, skipped, round(delay_s * 1000), error, signal, str(text).encode())
         struct.pack_into("i", self._rule, 0, calls)
 
