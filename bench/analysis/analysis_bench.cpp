@@ -60,7 +60,7 @@ void measure(const std::string& label, const StoredField& stored, size_t share_s
     const auto blocks =
         std::span(step.blocks).subspan(first, std::min(share_size, step.blocks.size() - first));
     const AnalysisShare share{step.field, step.stats, step.keys, {blocks.begin(), blocks.end()}};
-    partials.push_back(map_share(*stored.store, share, stored.options).value());
+    partials.push_back(map_share(*stored.store, share, stored.options).value().bytes);
     partial_bytes += partials.back().size();
   }
   std::ranges::shuffle(partials, std::mt19937_64(1));

@@ -1,5 +1,6 @@
 // A plug-in that goes wrong in the way that the field's name says: "FAULT in FUNCTION". Otherwise it reports
 // what its process inherited.
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <tidepool/plugin.h>
 #include <unistd.h>
@@ -24,6 +25,10 @@ const char* misbehave(void* state, const std::string& function, tidepool_plugin_
   if (wanted("exit")) _exit(7);
   if (wanted("throw")) throw std::runtime_error("thrown by the plug-in");
   if (wanted("refuse")) return "no, thanks \xff";
+  if (Dl_info own{}; dladdr(&merges, &own) != 0) {  // As `cp` of another build would.
+    if (wanted("extend")) std::ofstream(own.dli_fname, std::ios::app) << filler;
+    if (wanted("truncate")) std::ofstream(own.dli_fname) << filler;
+  }
   while (wanted("hang")) pause();
   while (wanted("flood")) write(filler.data(), filler.size());
   while (wanted("print")) puts(filler.c_str());

@@ -78,7 +78,7 @@ TEST_F(Partials, ABadShareOrStoreIsAnErrorThatCanBeRetried) {
   const auto code_after = [&](const auto& change) {
     AnalysisShare share = stored.whole;
     change(share);
-    const Result<std::string> partial = map_share(*stored.store, share, {});
+    const Result<ShareOutcome> partial = map_share(*stored.store, share, {});
     return partial ? Code{} : partial.error().code;
   };
   EXPECT_EQ(code_after([](AnalysisShare& share) { share.keys.clear(); }), Code::kInvalid);

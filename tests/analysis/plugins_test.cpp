@@ -38,11 +38,27 @@ void expect_failure(const PluginField& field, const std::string& cause) {
   EXPECT_EQ(waitpid(-1, nullptr, WNOHANG), -1) << "a child process is left";
 }
 
+// What this helper answers to the field's one share, or to the merge of these partial results.
+ShareOutcome outcome_of(const PluginField& field, const std::string& build = {},
+                        std::optional<std::vector<std::string>> partials = {}) {
+  AnalysisShare share = field.whole;
+  share.field = passes_over(share.field).back();
+  share.build = build;
+  share.partials = std::move(partials);
+  return map_share(*field.store, share, field.options).value();
+}
+
+void expect_absence(const PluginField& field, const std::string& cause) {
+  const ShareOutcome outcome = outcome_of(field);
+  EXPECT_EQ(outcome.kind, ShareOutcome::kAbsent);
+  EXPECT_THAT(outcome.bytes, HasSubstr(cause));
+}
+
 TEST(Plugins, TheExampleGivesLayerMeansForAnySharing) {
   std::mt19937_64 random(1);
   FieldSpec field = field_of({12, 30, 40});
   field.fill_value = kFill;
-  field.plugins = {"profile", "absent", "profile"};
+  field.plugins = {"profile", "profile"};
   std::vector<double> values = speckled(field.shape, random);
   std::fill_n(values.begin(), 1200, kFill);
   StoredField stored(field, values, uneven_boxes(field.shape, 20, random));
@@ -95,29 +111,24 @@ TEST(Plugins, OneThatNeverEndsIsStopped) {
 }
 
 TEST(Plugins, OnlyInstalledOnesRun) {
-  expect_failure({"healthy", {"absent"}}, "the plug-in folder has no absent.so");
+  expect_absence({"healthy", {"absent"}}, "the plug-in folder has no absent.so");
   expect_failure({"healthy", {"../plugins/profile"}}, "name has only letters");
   expect_failure({"healthy", {EXAMPLE_DIR "/profile"}}, "name has only letters");
   PluginField field("healthy", {"text"});
   field.options.plugin_dir = "";
-  expect_failure(field, "the pool has no plug-in folder");
+  expect_absence(field, "the pool has no plug-in folder");
   field.options.plugin_dir = field.folder;
   std::ofstream(field.folder + "/text.so") << "not a shared object";
-  expect_failure(field, "cannot be loaded");
+  expect_absence(field, "cannot be loaded");
 }
 
 TEST(Plugins, OneThatThisMachineCannotReadIsLeftToAnother) {
   PluginField field("healthy", {"profile"});
   field.options.plugin_dir = EXAMPLE_DIR;
-  const std::vector<std::string> partials = field.map(1);
+  const ShareOutcome mapped = outcome_of(field);
   const auto expect_interruption = [&] {
-    const Result<std::string> partial =
-        map_share(*field.store, field.whole, field.options, std::make_shared<MapProgress>());
-    ASSERT_FALSE(partial);
-    EXPECT_EQ(partial.error().code, Code::kUnavailable);
-    AnalysisMerger merger(field.whole.field, field.whole.stats, field.options);
-    merger.add(partials.front());
-    EXPECT_TRUE(merger.finish().interruption);
+    EXPECT_EQ(outcome_of(field).kind, ShareOutcome::kUnreadable);
+    EXPECT_EQ(outcome_of(field, mapped.build, {{mapped.bytes}}).kind, ShareOutcome::kUnreadable);
   };
   field.options.plugin_dir = field.folder + "/mount";
   expect_interruption();
@@ -133,11 +144,37 @@ TEST(Plugins, OneThatThisMachineCannotReadIsLeftToAnother) {
   expect_interruption();
 }
 
+TEST(Plugins, AnotherBuildNeitherMapsNorMerges) {
+  PluginField field("healthy", {"profile"});
+  field.options.plugin_dir = field.folder;
+  std::filesystem::copy(EXAMPLE_DIR "/profile.so", field.folder);
+  const ShareOutcome first = outcome_of(field);
+  EXPECT_EQ(json::parse(outcome_of(field, first.build, {{first.bytes}}).bytes)["plugins"]["profile"]["build"],
+            first.build);
+  std::ofstream(field.folder + "/profile.so", std::ios::app) << "another build";
+  EXPECT_NE(outcome_of(field).build, first.build);
+  EXPECT_EQ(outcome_of(field, first.build).kind, ShareOutcome::kAbsent);
+  EXPECT_EQ(outcome_of(field, first.build, {{first.bytes}}).kind, ShareOutcome::kAbsent);
+}
+
+TEST(Plugins, OneThatIsOverwrittenWhileItRunsIsInterrupted) {
+  for (const std::string fault : {"extend in map", "truncate in map"}) {
+    PluginField field(fault, {"faulty"});
+    field.whole.field.features_above.reset();
+    field.options.plugin_dir = field.folder;
+    std::filesystem::copy(PLUGIN_DIR "/faulty.so", field.folder);
+    const Result<ShareOutcome> outcome = map_share(*field.store, field.whole, field.options);
+    ASSERT_FALSE(outcome) << fault;
+    EXPECT_EQ(outcome.error().code, Code::kUnavailable);
+    EXPECT_THAT(outcome.error().message, HasSubstr("was replaced"));
+  }
+}
+
 TEST(Plugins, InheritNoDescriptorsOrSecrets) {
   const int inheritable = fcntl(STDERR_FILENO, F_DUPFD, 100);
   setenv("TEST_SECRET", "hush", 1);
-  EXPECT_EQ(PluginField("healthy", {"faulty"}).analyse()["plugins"]["faulty"],
-            json::parse(R"({"status": "ok", "result": {"descriptors": 4, "sees_secret": false}})"));
+  EXPECT_EQ(PluginField("healthy", {"faulty"}).analyse()["plugins"]["faulty"]["result"],
+            json::parse(R"({"descriptors": 4, "sees_secret": false})"));
   close(inheritable);
 }
 

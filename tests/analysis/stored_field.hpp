@@ -77,12 +77,17 @@ class StoredField {
 
   // Deals the blocks out at random.
   [[nodiscard]] std::vector<std::string> map(size_t share_count, uint64_t seed = 0) const {
+    return map(whole.field, share_count, seed);
+  }
+  [[nodiscard]] std::vector<std::string> map(const FieldSpec& pass, size_t share_count,
+                                             uint64_t seed = 0) const {
     std::mt19937_64 random(seed);
-    std::vector<AnalysisShare> shares(share_count, {whole.field, whole.stats, whole.keys});
+    std::vector<AnalysisShare> shares(share_count, {pass, whole.stats, whole.keys});
     for (const StoredBlock& block : whole.blocks) shares[random() % share_count].blocks.push_back(block);
     std::vector<std::string> partials;
     partials.reserve(share_count);
-    for (const AnalysisShare& share : shares) partials.push_back(map_share(*store, share, options).value());
+    for (const AnalysisShare& share : shares)
+      partials.push_back(map_share(*store, share, options).value().bytes);
     return partials;
   }
 
@@ -93,7 +98,13 @@ class StoredField {
   }
 
   [[nodiscard]] nlohmann::json analyse(size_t share_count = 3) const {
-    return nlohmann::json::parse(merge(map(share_count)).json);
+    FieldAnalysis all;
+    for (const FieldSpec& pass : passes_over(whole.field)) {
+      AnalysisMerger merger(pass, whole.stats, options);
+      for (const std::string& partial : map(pass, share_count)) merger.add(partial);
+      all.add(merger.finish());
+    }
+    return nlohmann::json::parse(all.json);
   }
 
   std::string folder = std::filesystem::temp_directory_path() / "tidepool-analysis-XXXXXX";

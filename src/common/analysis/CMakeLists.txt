@@ -15,7 +15,7 @@ target_link_options(tp_plugin_api INTERFACE -fno-sanitize=all)
 
 add_executable(tidepool-plugin-host host/main.cpp)
 target_include_directories(tidepool-plugin-host PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(tidepool-plugin-host PRIVATE tp_plugin_api ${CMAKE_DL_LIBS})
+target_link_libraries(tidepool-plugin-host PRIVATE tp_plugin_api PkgConfig::sodium ${CMAKE_DL_LIBS})
 add_dependencies(tp_analysis tidepool-plugin-host)
 
 add_subdirectory(${PROJECT_SOURCE_DIR}/examples/plugin example_plugin)

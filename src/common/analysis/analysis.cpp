@@ -27,7 +27,8 @@ struct Wanted {
 // find_levels() does. A field that is recounted has no other.
 bool needs_levels(const FieldSpec& field) { return field.dtype > Dtype::kFloat64 && !shares_faces(field); }
 
-std::vector<Wanted> wanted_by(FieldSpec field, const Stats& all, const AnalysisOptions& options) {
+std::vector<Wanted> wanted_by(FieldSpec field, const Stats& all, const AnalysisOptions& options,
+                              const std::shared_ptr<PluginBuild>& plugin) {
   Stats stats = all.levels();
   if (needs_levels(field)) {
     field.dtype = Dtype::kFloat64;
@@ -44,8 +45,8 @@ std::vector<Wanted> wanted_by(FieldSpec field, const Stats& all, const AnalysisO
                       [=] { return picture_mapper(field, stats); },
                       [=] { return picture_reducer(field, stats); }});
   }
-  for (const std::string& name : std::set(field.plugins.begin(), field.plugins.end())) {
-    const PluginJob job{name, field, stats, options};
+  for (const std::string& name : field.plugins) {
+    const PluginJob job{name, field, stats, options, plugin};
     wanted.push_back(
         {{"plugins", name}, [=] { return plugin_mapper(job); }, [=] { return plugin_reducer(job); }});
   }
@@ -87,6 +88,7 @@ class Attempt {
 Result<> check_share(const AnalysisShare& share) {
   FieldSpec field = share.field;
   if (Result<> sound = normalize_field(field); !sound) return sound;
+  if (field.plugins.size() > 1) return fail(Code::kInvalid, "a share has one plug-in at most");
   for (const StoredBlock& block : share.blocks) {
     if (block.file >= share.keys.size()) return fail(Code::kInvalid, "block {} has no file", block.block);
     if (!lies_in(block.box, field.domain()) || !is_block_sized(block.box, field.dtype))
@@ -137,6 +139,20 @@ Result<Partial> finish_mapping(const AnalysisShare& share, std::vector<Attempt<M
   return partial;
 }
 
+ShareOutcome lacking(const Error& lack) {
+  return {lack.code == Code::kNotFound ? ShareOutcome::kAbsent : ShareOutcome::kUnreadable, lack.message};
+}
+
+Result<ShareOutcome> merge_partials(const AnalysisShare& share, const AnalysisOptions& options,
+                                    const std::shared_ptr<PluginBuild>& plugin) {
+  AnalysisMerger merger(share.field, share.stats, options, plugin);
+  for (const std::string& partial : *share.partials) merger.add(partial);
+  FieldAnalysis merged = merger.finish();
+  if (plugin->lack) return lacking(*plugin->lack);
+  if (merged.interruption && !share.is_last_try) return fail(*merged.interruption);
+  return ShareOutcome{ShareOutcome::kDone, std::move(merged.json), plugin->digest};
+}
+
 }  // namespace
 }  // namespace analysis
 
@@ -165,29 +181,39 @@ void FieldAnalysis::add(FieldAnalysis pass) {
   std::ranges::move(pass.attachments, std::back_inserter(attachments));
 }
 
-Result<std::string> map_share(Store& store, const AnalysisShare& share, const AnalysisOptions& options,
-                              const std::shared_ptr<MapProgress>& progress) {
+Result<ShareOutcome> map_share(Store& store, const AnalysisShare& share, const AnalysisOptions& options,
+                               const std::shared_ptr<MapProgress>& progress) {
   if (progress->cancelled) return fail(analysis::cancelled());
   if (const Result<> valid = analysis::check_share(share); !valid) return fail(valid.error());
+  const auto plugin = std::make_shared<PluginBuild>(share.build);
+  plugin->is_loaded = &progress->is_analysing;
+  if (share.partials) return analysis::merge_partials(share, options, plugin);
   std::vector<Attempt<analysis::Mapper>> mappers;
-  for (const auto& wanted : analysis::wanted_by(share.field, share.stats, options)) {
+  for (const auto& wanted : analysis::wanted_by(share.field, share.stats, options, plugin)) {
     mappers.emplace_back(wanted.mapper());
   }
+  if (plugin->lack) return analysis::lacking(*plugin->lack);
   if (shares_faces(share.field)) mappers.emplace_back(analysis::recount_mapper(share));
   return analysis::map_blocks(store, share, mappers, *progress)
       .and_then([&] { return analysis::finish_mapping(share, mappers); })
-      .map([](const analysis::Partial& partial) { return serialize(partial); });
+      .map([&](const analysis::Partial& partial) {
+        const bool has_failed = std::ranges::all_of(
+            partial.parts, [](const analysis::Part& part) { return part.failure.has_value(); });
+        return ShareOutcome{has_failed ? ShareOutcome::kFailed : ShareOutcome::kDone, serialize(partial),
+                            plugin->digest};
+      });
 }
 
 class AnalysisMerger::State {
  public:
-  State(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options)
-      : step_cells_(cells_counted(stats)) {
+  State(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options,
+        const std::shared_ptr<PluginBuild>& plugin)
+      : plugin_(plugin), step_cells_(cells_counted(stats)) {
     if (shares_faces(field)) {
       places_.push_back({"recount"});
       reducers_.emplace_back(analysis::recount_reducer(field.dtype, recount_));
     }
-    for (const auto& wanted : analysis::wanted_by(field, stats, options)) {
+    for (const auto& wanted : analysis::wanted_by(field, stats, options, plugin)) {
       places_.push_back(wanted.place);
       reducers_.emplace_back(wanted.reducer());
     }
@@ -227,6 +253,7 @@ class AnalysisMerger::State {
       Json* entry = &json;
       for (const std::string& key : places_[i]) entry = &(*entry)[key];
       *entry = {{"status", report ? "ok" : "failed"}};
+      if (places_[i].front() == "plugins" && !plugin_->digest.empty()) (*entry)["build"] = plugin_->digest;
       entry->update(report ? *report : Json{{"error", report.error().message}});
     }
     result.recount = std::move(recount_);
@@ -242,6 +269,7 @@ class AnalysisMerger::State {
     return fail(Code::kCorrupt, "the shares held {} cells, but the step has {}", merged_cells_, step_cells_);
   }
 
+  std::shared_ptr<PluginBuild> plugin_;
   std::optional<Stats> recount_;
   std::vector<std::vector<std::string>> places_;
   std::vector<Attempt<analysis::Reducer>> reducers_;
@@ -250,8 +278,9 @@ class AnalysisMerger::State {
   bool unreadable_ = false;
 };
 
-AnalysisMerger::AnalysisMerger(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options)
-    : state_(std::make_unique<State>(field, stats, options)) {}
+AnalysisMerger::AnalysisMerger(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options,
+                               const std::shared_ptr<PluginBuild>& plugin)
+    : state_(std::make_unique<State>(field, stats, options, plugin)) {}
 
 AnalysisMerger::~AnalysisMerger() = default;
 

@@ -35,9 +35,36 @@ struct AnalysisShare {
   // If boxes share faces, `blocks` are in the order of their given starts. These are of later shares, and may
   // meet them.
   std::vector<Box> later_boxes;
-  MSGPACK_DEFINE(field, stats, keys, blocks, is_last_try, later_boxes)
+  std::string build;  // Of the field's plug-in: no other may be used. Empty if any may.
+  // A plug-in's merge needs the plug-in too, so it travels as a share that has these in place of blocks.
+  std::optional<std::vector<std::string>> partials;
+  MSGPACK_DEFINE(field, stats, keys, blocks, is_last_try, later_boxes, build, partials)
 };
 
+struct ShareOutcome {
+  // The numbers are part of the wire format. From kAbsent on, `bytes` is the cause.
+  enum Kind : uint8_t {
+    kDone,         // `bytes` is the partial result, or for a merge FieldAnalysis::json.
+    kFailed,       // Likewise, and it records that every analysis has failed.
+    kAbsent,       // This helper has no such plug-in that loads, or has another build.
+    kUnreadable,   // It cannot get at the plug-in just now.
+    kInterrupted,  // It may have the plug-in, but the store or a signal stopped the work.
+  };
+  uint8_t kind = kDone;
+  std::string bytes;
+  std::string build;  // The SHA-256 of the plug-in's file, in hexadecimal.
+  MSGPACK_DEFINE(kind, bytes, build)
+};
+
+// The plug-in of a pass, as one helper finds it.
+struct PluginBuild {
+  std::string digest;         // The only one that may be used. If it is empty, loading sets it.
+  std::optional<Error> lack;  // Why it was not loaded: kNotFound if that will last, or else kUnavailable.
+  std::atomic<bool>* is_loaded = nullptr;  // If given, it is set once the file has been read.
+};
+
+// What all of a step's shares may save for one plug-in. The merge holds it until the last one is in.
+constexpr size_t kMaxSavedBytesPerStep = size_t{32} << 20;
 // No share's partial result is larger.
 constexpr size_t kMaxPartialBytes = size_t{64} << 20;
 
@@ -49,10 +76,11 @@ struct MapProgress {
       core;  // Mappings that share one wait for the store together, and compute in turn.
 };
 
-// Holds a few MB of the share in memory at a time. Fails if the store does, or it is interrupted or
-// cancelled. An analysis that fails is recorded as failed in the partial result.
-Result<std::string> map_share(Store& store, const AnalysisShare& share, const AnalysisOptions& options,
-                              const std::shared_ptr<MapProgress>& progress = std::make_shared<MapProgress>());
+// The share's field is one of passes_over(). Holds a few MB of the share in memory at a time. Fails if the
+// store does, or it is interrupted or cancelled. An analysis that fails is recorded so in the partial result.
+Result<ShareOutcome> map_share(
+    Store& store, const AnalysisShare& share, const AnalysisOptions& options,
+    const std::shared_ptr<MapProgress>& progress = std::make_shared<MapProgress>());
 
 struct FieldAnalysis {
   std::string json;                                         // For FieldResult::analysis_json.
@@ -67,7 +95,8 @@ struct FieldAnalysis {
 // Takes the partial results one at a time, in any order, so that they need not all be in memory.
 class AnalysisMerger {
  public:
-  AnalysisMerger(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options);
+  AnalysisMerger(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options,
+                 const std::shared_ptr<PluginBuild>& plugin = std::make_shared<PluginBuild>());
   ~AnalysisMerger();
   void add(const std::string& partial);
   // For a share that cannot be mapped. Every analysis fails with this cause.

@@ -20,7 +20,7 @@ struct Part {
 struct Partial {
   uint32_t version = 0;
   uint64_t cells = 0;       // In the share's blocks.
-  std::vector<Part> parts;  // Features, pictures, then each plug-in, as far as the field asks for them.
+  std::vector<Part> parts;  // Features and pictures, as far as the field asks for them, or else its plug-in.
   MSGPACK_DEFINE(version, cells, parts)
 };
 

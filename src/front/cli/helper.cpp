@@ -21,7 +21,7 @@ Result<> run(const Options& options) {
   // A helper that is started again holds saved blocks, which must not wait for a folder of plug-ins.
   if (std::error_code ignored; !options.tuning.plugin_dir.empty() &&
                                !std::filesystem::is_directory(options.tuning.plugin_dir, ignored))
-    fmt::print(stderr, "--plugin-dir {} is no folder, so plug-ins fail here until it is\n",
+    fmt::print(stderr, "--plugin-dir {} is no folder, so this helper runs no plug-in until it is\n",
                options.tuning.plugin_dir);
   return read_operator_file(options.pool).and_then([&](const PoolFile& pool) {
     process.config.pool = local::name_of_pool(pool, options.pool);

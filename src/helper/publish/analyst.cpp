@@ -22,18 +22,62 @@ constexpr size_t kQuickPluginCallsAtOnce = 4;
 constexpr Duration kQuickPluginCall = 250ms;
 constexpr size_t kThreadsOfARun = 2;
 constexpr size_t kFieldsAtOnce = 8;
-constexpr size_t kFirstPluginShares = 3;  // Until one has shown that the plug-in does not hang.
+constexpr size_t kFirstPluginShares = 3;                // Until one has shown that the plug-in does not hang.
+constexpr size_t kFramingOfPartials = size_t{1} << 20;  // More than all of a step's have.
 constexpr Duration kLeastLateShare = 1s;
 
 Lane lane_for(const FieldSpec& pass) { return pass.plugins.empty() ? Lane::kAnalysis : Lane::kPlugin; }
 
-std::deque<Address> some_helpers(Node& node) {
-  const std::vector<ViewEntry>& pool = node.directory.view().helpers;
-  if (pool.empty()) return {node.self.address};
-  std::deque<Address> helpers(std::min(pool.size(), kMostHelpers));
-  size_t next = node.loop.random() % pool.size();
-  for (Address& helper : helpers) helper = pool[next++ % pool.size()].address;
-  return helpers;
+// A pass's shares on their way to helpers and back.
+class Mappings {
+ public:
+  Mappings(Node& node, const RunId& run, const std::vector<AnalysisShare>& shares, PluginCensus* census)
+      : node_(node), run_(run), waiting_(shares), census_(census) {
+    const std::vector<ViewEntry>& pool = node.directory.view().helpers;
+    const size_t first = node.loop.random() % std::max<size_t>(pool.size(), 1);
+    for (size_t i = 0; i < std::min(pool.size(), kMostHelpers); ++i)
+      idle_.push_back(pool[(first + i) % pool.size()].address);
+    // The first share decides a plug-in's build, which so stays the same while a run's assembler does.
+    if (census != nullptr || idle_.empty()) {
+      std::erase(idle_, node.self.address);
+      idle_.push_front(node.self.address);
+    }
+  }
+
+  [[nodiscard]] bool is_over() const { return waiting_.empty() && under_way_.empty(); }
+
+  // In the shares' order, so that what the merge holds does not depend on who is faster.
+  Task<Result<Mapping::Mapped>> next() {
+    const size_t most = census_ != nullptr && census_->build().empty() ? kFirstPluginShares : kMostHelpers;
+    for (; !idle_.empty() && !waiting_.empty() && under_way_.size() < most; idle_.pop_front()) {
+      under_way_.emplace_back(node_, run_, waiting_.front(), idle_.front(), census_);
+      waiting_ = waiting_.subspan(1);
+    }
+    Result<Mapping::Mapped> mapped =
+        co_await under_way_.front().result(std::max(kLeastLateShare, 2 * longest_));
+    under_way_.pop_front();
+    if (!mapped) co_return mapped;
+    longest_ = std::max(longest_, mapped->took);
+    idle_.push_back(mapped->helper);
+    co_return mapped;
+  }
+
+ private:
+  Node& node_;
+  const RunId& run_;
+  std::span<const AnalysisShare> waiting_;
+  PluginCensus* census_;
+  std::deque<Address> idle_;
+  std::deque<Mapping> under_way_;
+  Duration longest_{0};
+};
+
+// An analysis that every later try would refuse too is recorded as failed.
+Result<FieldAnalysis> give_up_if_refused(const FieldSpec& pass, const Stats& stats, const Error& error) {
+  if (error.code != Code::kInvalid) return fail(error);
+  AnalysisMerger merger(pass, stats, {});
+  merger.give_up(error);
+  return merger.finish();
 }
 
 // False once further shares cannot change the result.
@@ -107,10 +151,10 @@ Task<std::shared_ptr<void>> Analyst::take_thread(const FieldSpec& pass, const Ru
 Task<> Analyst::answer(MapShare request, Caller caller) {
   const bool is_plugin = !request.share.field.plugins.empty();
   const auto progress = mapping_[request.number] = std::make_shared<MapProgress>();
-  const Inbox<Result<std::string>> mapped(node_.loop);
+  const Inbox<Result<ShareOutcome>> mapped(node_.loop);
   if (!is_plugin) progress->core = core_;
   scope_.spawn(map_in_turn(request.run, std::move(request.share), progress, mapped));
-  std::optional<Result<std::string>> partial;
+  std::optional<Result<ShareOutcome>> partial;
   while (!partial && !progress->cancelled) {
     partial = co_await mapped.within(kMappingPatience / 5);
     if (!partial) caller.report_progress(is_plugin && progress->is_analysing ? 1 : 0);
@@ -121,11 +165,14 @@ Task<> Analyst::answer(MapShare request, Caller caller) {
 }
 
 Task<> Analyst::map_in_turn(RunId run, AnalysisShare share, std::shared_ptr<MapProgress> progress,
-                            Inbox<Result<std::string>> done) {
+                            Inbox<Result<ShareOutcome>> done) {
   const std::shared_ptr<void> thread = co_await take_thread(share.field, run);
   const Lane lane = lane_for(share.field);
-  Result<std::string> partial =
+  Result<ShareOutcome> partial =
       co_await node_.in_store(lane, map_share, std::move(share), options_, progress);
+  // The assembler takes an error for silence, and would then ask the whole pool in turn.
+  if (lane == Lane::kPlugin && !partial && partial.error().code != Code::kInvalid)
+    partial = ShareOutcome{ShareOutcome::kInterrupted, partial.error().message};
   done.push(std::move(partial));
 }
 
@@ -207,36 +254,42 @@ Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, co
   const std::shared_ptr<void> permit = co_await take_permit(queue, pass, declaration.id, weight);
   std::vector<AnalysisShare> shares = share_out(declaration, manifest, field);
   for (AnalysisShare& share : shares) std::tie(share.field, share.is_last_try) = std::tie(pass, is_last_try);
-  std::deque<Mapping> under_way;
-  auto next = shares.begin();
-  std::deque<Address> idle = some_helpers(node_);
-  const auto hand_out = [&](size_t most) {
-    for (; !idle.empty() && next != shares.end() && under_way.size() < most; idle.pop_front())
-      under_way.emplace_back(node_, declaration.id, *next++, idle.front());
-  };
-  hand_out(pass.plugins.empty() ? kMostHelpers : kFirstPluginShares);
-  // Shares are merged in their order, so that what the merge holds does not depend on who is faster.
+  if (!pass.plugins.empty()) {
+    AnalysisShare merge{.field = pass, .stats = field.stats, .is_last_try = is_last_try};
+    co_return co_await run_plugin(declaration.id, shares, std::move(merge));
+  }
   const auto merger = std::make_shared<AnalysisMerger>(pass, field.stats, options_);
-  for (Duration longest{0}; !under_way.empty();) {
-    Result<Mapping::Mapped> mapped =
-        co_await under_way.front().result(std::max(kLeastLateShare, 2 * longest));
-    if (!mapped && mapped.error().code == Code::kInvalid) {  // Every later try would be refused too.
-      merger->give_up(mapped.error());
-      break;
-    }
-    if (!mapped) co_return fail(mapped.error());
-    under_way.pop_front();
-    longest = std::max(longest, mapped->took);
+  for (Mappings mappings(node_, declaration.id, shares, nullptr); !mappings.is_over();) {
+    Result<Mapping::Mapped> mapped = co_await mappings.next();
+    if (!mapped) co_return give_up_if_refused(pass, field.stats, mapped.error());
     const Result<bool> going_on =
-        co_await node_.in_store(Lane::kAnalysis, merge_partial, merger, std::move(mapped->partial));
+        co_await node_.in_store(Lane::kAnalysis, merge_partial, merger, std::move(mapped->outcome.bytes));
     if (!going_on) co_return fail(going_on.error());
     if (!*going_on) break;
-    idle.push_back(mapped->helper);
-    hand_out(kMostHelpers);
   }
-  under_way.clear();
   const std::shared_ptr<void> thread = co_await take_thread(pass, declaration.id);
-  co_return co_await node_.in_store(lane_for(pass), finish_merge, merger);
+  co_return co_await node_.in_store(Lane::kAnalysis, finish_merge, merger);
+}
+
+// The merge needs the same build as the shares, so it is left to the helper that mapped the first.
+Task<Result<FieldAnalysis>> Analyst::run_plugin(const RunId& run, const std::vector<AnalysisShare>& shares,
+                                                AnalysisShare merge) {
+  PluginCensus census;
+  std::vector<std::string>& partials = merge.partials.emplace();
+  size_t bytes = 0;
+  for (Mappings mappings(node_, run, shares, &census); !mappings.is_over();) {
+    Result<Mapping::Mapped> mapped = co_await mappings.next();
+    if (!mapped) co_return give_up_if_refused(merge.field, merge.stats, mapped.error());
+    bytes += partials.emplace_back(std::move(mapped->outcome.bytes)).size();
+    // Either way the merge will record a failure.
+    if (mapped->outcome.kind == ShareOutcome::kFailed || bytes > kMaxSavedBytesPerStep + kFramingOfPartials)
+      break;
+  }
+  Mapping merging(node_, run, merge, census.holders().empty() ? node_.self.address : census.holders().front(),
+                  &census);
+  Result<Mapping::Mapped> merged = co_await merging.result(kLeastLateShare);
+  if (!merged) co_return give_up_if_refused(merge.field, merge.stats, merged.error());
+  co_return FieldAnalysis{std::move(merged->outcome.bytes)};
 }
 
 }  // namespace tp

@@ -39,9 +39,11 @@ class Analyst {
                                             const FieldResult& field, bool is_last_try);
   Task<Result<FieldAnalysis>> run_pass(const Declaration& declaration, const Manifest& manifest,
                                        const FieldResult& field, const FieldSpec& pass, bool is_last_try);
+  Task<Result<FieldAnalysis>> run_plugin(const RunId& run, const std::vector<AnalysisShare>& shares,
+                                         AnalysisShare merge);
   Task<> answer(MapShare request, Caller caller);
   Task<> map_in_turn(RunId run, AnalysisShare share, std::shared_ptr<MapProgress> progress,
-                     Inbox<Result<std::string>> done);
+                     Inbox<Result<ShareOutcome>> done);
 
   Node& node_;
   AnalysisOptions options_;

@@ -1,9 +1,9 @@
 // One share of an analysis, as the assembler has it mapped: by one helper, and by another if that one fails
-// or is late.
+// or is late, or lacks the plug-in.
 #pragma once
 
-#include "common/analysis/analysis.hpp"
 #include "helper/node/node.hpp"
+#include "helper/publish/plugin_census.hpp"
 
 namespace tp {
 
@@ -12,7 +12,7 @@ constexpr Duration kMappingPatience = 1s;
 // Reports progress at a steady pace: 1 while it waits for a plug-in, and otherwise 0.
 struct MapShare {
   static constexpr uint16_t kType = 56;
-  using Reply = std::string;
+  using Reply = ShareOutcome;
   uint64_t number = 0;  // Random.
   RunId run;
   AnalysisShare share;
@@ -28,13 +28,14 @@ struct CancelShare {
 class Mapping {
  public:
   struct Mapped {
-    std::string partial;
+    ShareOutcome outcome;
     Address helper;
     Duration took{0};
   };
 
-  // Begins at once. The run and the share must outlive it.
-  Mapping(Node& node, const RunId& run, const AnalysisShare& share, const Address& helper);
+  // Begins at once. The run, the share and the census, which is for a plug-in, must outlive it.
+  Mapping(Node& node, const RunId& run, const AnalysisShare& share, const Address& helper,
+          PluginCensus* census = nullptr);
   Mapping(const Mapping&) = delete;
   Mapping& operator=(const Mapping&) = delete;
   // Stops the helpers that are still at it.
@@ -55,16 +56,18 @@ class Mapping {
   struct Heard {
     size_t call = 0;
     Instant when;
-    Result<std::string> partial;
+    Result<ShareOutcome> outcome;
   };
 
   void call(const Address& helper);
-  [[nodiscard]] Address another_helper();
+  [[nodiscard]] std::optional<Address> another_helper();
 
   Node& node_;
   const RunId& run_;
   const AnalysisShare& share_;
+  PluginCensus* census_;
   std::vector<Call> calls_;
+  size_t refusals_ = 0;  // Calls to helpers that turned out to lack the plug-in.
   Inbox<Heard> answers_;
   std::shared_ptr<int64_t> plugin_lead_ =
       std::make_shared<int64_t>();  // Recent reports of 1, less those of 0.

@@ -1,18 +1,20 @@
 // The process in which one plug-in runs, for one share or one merge. See protocol.hpp.
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sodium.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <tidepool/plugin.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
-#include <limits>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -50,7 +52,44 @@ void tell(Message message, std::string_view bytes) {
   transfer(bytes.data(), bytes.size(), send);
 }
 
+// The plug-in's file, as it was before its digest was taken.
+struct Source {
+  const char* path = nullptr;
+  struct stat status {};
+};
+
+Source& source() {
+  static Source instance;
+  return instance;
+}
+
+// A new file in its place matters only until the plug-in is loaded. But `cp` writes into the old one, and so
+// changes the code that runs.
+void end_if_changed(bool is_loaded) {
+  const auto& [path, before] = source();
+  struct stat now {};
+  if (path == nullptr) return;
+  const bool is_same_file =
+      stat(path, &now) == 0 && now.st_dev == before.st_dev && now.st_ino == before.st_ino;
+  const bool is_unwritten = now.st_size == before.st_size && now.st_mtim.tv_sec == before.st_mtim.tv_sec &&
+                            now.st_mtim.tv_nsec == before.st_mtim.tv_nsec;
+  if (is_same_file ? is_unwritten : is_loaded) return;
+  tell(Message::kUnreadable, "was replaced while it was in use");
+  _exit(EXIT_SUCCESS);
+}
+
+void blame_crashes_on_a_changed_file() {
+  struct sigaction action {};
+  action.sa_flags = SA_RESETHAND;
+  action.sa_handler = [](int signal) {
+    end_if_changed(true);
+    raise(signal);
+  };
+  for (const int signal : {SIGSEGV, SIGBUS, SIGILL}) sigaction(signal, &action, nullptr);
+}
+
 [[noreturn]] void answer(Message message, std::string_view bytes) {
+  end_if_changed(true);
   tell(message, bytes);
   _exit(EXIT_SUCCESS);
 }
@@ -84,27 +123,46 @@ void confine(rlim_t memory_bytes, pid_t parent) {
 }
 
 // Here and not in the helper, whose thread would be lost to a mount that hangs.
-void read_through(const std::filesystem::path& file) {
-  if (std::error_code error; !std::filesystem::exists(file, error) && !error) {
+void tell_digest(const char* path) {
+  const auto unreadable = [] {
+    answer(Message::kUnreadable, "cannot be loaded: " + std::generic_category().message(errno));
+  };
+  if (stat(path, &source().status) != 0) {
+    if (errno != ENOENT && errno != ENOTDIR) unreadable();
+    const std::filesystem::path file(path);
+    std::error_code error;
     const bool may_be_unmounted = std::filesystem::is_empty(file.parent_path(), error) || error;
-    answer(may_be_unmounted ? Message::kUnreadable : Message::kFailure,
+    answer(may_be_unmounted ? Message::kUnreadable : Message::kAbsent,
            "is not installed: the plug-in folder has no " + file.filename().string());
   }
-  if (!std::ifstream(file, std::ios::binary).ignore(std::numeric_limits<std::streamsize>::max()))
-    answer(Message::kUnreadable, "cannot be loaded: " + std::generic_category().message(errno));
-  tell(Message::kOutput, {});
+  source().path = path;
+  crypto_hash_sha256_state state;
+  crypto_hash_sha256_init(&state);
+  std::ifstream file(path, std::ios::binary);
+  for (std::array<char, 1 << 16> bytes{}; !file.eof();) {
+    if (!file.read(bytes.data(), bytes.size()) && !file.eof()) unreadable();
+    crypto_hash_sha256_update(&state, reinterpret_cast<const unsigned char*>(bytes.data()), file.gcount());
+  }
+  std::array<unsigned char, crypto_hash_sha256_BYTES> digest{};
+  crypto_hash_sha256_final(&state, digest.data());
+  std::array<char, kDigestLength + 1> text{};
+  tell(Message::kOutput, sodium_bin2hex(text.data(), text.size(), digest.data(), digest.size()));
 }
 
+// Whether it loads may depend on the machine, as on the libraries there.
 const tidepool_plugin& load(const char* file) {
   void* library = dlopen(file, RTLD_NOW);
   const void* entry = library == nullptr ? nullptr : dlsym(library, "tidepool_plugin_entry");
   if (entry == nullptr) {
     const std::string why = dlerror();  // NOLINT(concurrency-mt-unsafe): glibc keeps it for each thread.
     const bool is_unreadable = why.ends_with(std::generic_category().message(EIO));
-    answer(is_unreadable ? Message::kUnreadable : Message::kFailure, "cannot be loaded: " + why);
+    answer(is_unreadable ? Message::kUnreadable : Message::kAbsent, "cannot be loaded: " + why);
   }
   const auto& plugin = *static_cast<const tidepool_plugin*>(entry);
-  if (plugin.version != TIDEPOOL_PLUGIN_VERSION) check("was built for another version of tidepool/plugin.h");
+  if (plugin.version != TIDEPOOL_PLUGIN_VERSION)
+    answer(Message::kAbsent, "was built for another version of tidepool/plugin.h");
+  end_if_changed(false);
+  tell(Message::kOutput, {});
   return plugin;
 }
 
@@ -152,7 +210,8 @@ int main(int argc, char** argv) {
   }
   try {
     host::confine(std::stoull(argv[2]), std::stoi(argv[3]));
-    host::read_through(argv[1]);
+    host::blame_crashes_on_a_changed_file();
+    host::tell_digest(argv[1]);
     host::serve(host::load(argv[1]));
   } catch (const std::bad_alloc&) {
     host::check("ran out of memory");

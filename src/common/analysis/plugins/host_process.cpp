@@ -34,7 +34,7 @@ HostProcess::~HostProcess() {
   if (socket_ >= 0) close(socket_);
 }
 
-Result<> HostProcess::start(const std::string& plugin_file) {
+Result<std::string> HostProcess::start(const std::string& plugin_file) {
   std::error_code error;
   const std::string program =
       std::filesystem::read_symlink("/proc/self/exe", error).replace_filename(host::kProgram);
@@ -53,12 +53,12 @@ Result<> HostProcess::start(const std::string& plugin_file) {
     close(sockets[1]);
   }
   if (error) return fail(Code::kUnavailable, "cannot start {}: {}", program, error.message());
-  const Result<std::string> has_read = receive(0);
-  if (!has_read && has_read.error().code == Code::kTimeout)
+  Result<std::string> digest = receive(host::kDigestLength);
+  if (!digest && digest.error().code == Code::kTimeout)
     return fail(Code::kUnavailable, "cannot be loaded: its file was not read in {} s",
                 options_.plugin_seconds);
   time_left_ = std::chrono::seconds(options_.plugin_seconds);
-  return has_read.map([](const std::string& /*nothing*/) {});
+  return digest;
 }
 
 Result<> HostProcess::send(host::Message message, ByteSpan first, ByteSpan second) {
@@ -77,13 +77,15 @@ Result<std::string> HostProcess::receive(size_t max_bytes) {
   host::Frame frame{};
   if (const Result<> got = read(std::as_writable_bytes(std::span(&frame, 1))); !got) return fail(got.error());
   const bool is_unreadable = frame.message == host::Message::kUnreadable;
-  const bool failed = is_unreadable || frame.message == host::Message::kFailure;
+  const bool is_absent = frame.message == host::Message::kAbsent;
+  const bool failed = is_unreadable || is_absent || frame.message == host::Message::kFailure;
   if (failed ? frame.size > TIDEPOOL_PLUGIN_MAX_REPORT_BYTES
              : frame.message != host::Message::kOutput || frame.size > max_bytes) {
     return fail(Code::kInvalid, "wrote to a descriptor that is not its own");
   }
   std::string bytes(frame.size, '\0');
   if (const Result<> got = read(std::as_writable_bytes(std::span(bytes))); !got) return fail(got.error());
+  if (is_absent) return fail(Code::kNotFound, "{}", bytes);
   if (failed) return fail(is_unreadable ? Code::kUnavailable : Code::kInvalid, "{}", bytes);
   return bytes;
 }

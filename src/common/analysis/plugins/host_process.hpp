@@ -19,9 +19,10 @@ class HostProcess {
   // Kills the host and any process that it started.
   ~HostProcess();
 
-  // Waits until the host has read the file, which has a time limit of its own. kUnavailable if it cannot.
+  // Waits until the host has read the file, which has a time limit of its own, and returns its digest.
+  // kNotFound if it is absent, and kUnavailable if it cannot be read.
   // The host dies with the thread that calls this. After any error, the object can only be destroyed.
-  Result<> start(const std::string& plugin_file);
+  Result<std::string> start(const std::string& plugin_file);
   Result<> send(host::Message message, ByteSpan first = {}, ByteSpan second = {});
   Result<std::string> receive(size_t max_bytes);
 

@@ -45,12 +45,24 @@ tidepool_plugin_field describe_field(const FieldSpec& spec, const Stats& stats) 
   return field;
 }
 
+Result<> load_plugin(HostProcess& process, const PluginJob& job) {
+  const Result<std::string> digest =
+      plugin_file(job).and_then([&](const std::string& file) { return process.start(file); });
+  if (!digest) return fail(digest.error());
+  PluginBuild& build = *job.build;
+  if (!build.digest.empty() && build.digest != *digest)
+    return fail(Code::kNotFound, "is not installed in the build {}", build.digest);
+  build.digest = *digest;
+  if (build.is_loaded != nullptr) *build.is_loaded = true;
+  return process.receive(0).map([](const std::string& /*nothing*/) {});
+}
+
 Result<> start_plugin(HostProcess& process, const PluginJob& job) {
-  return plugin_file(job)
-      .and_then([&](const std::string& file) { return process.start(file); })
-      .and_then([&] {
-        return process.send(host::Message::kCreate, object_bytes(describe_field(job.field, job.stats)));
-      });
+  const Result<> loaded = load_plugin(process, job);
+  if (loaded) return process.send(host::Message::kCreate, object_bytes(describe_field(job.field, job.stats)));
+  if (loaded.error().code == Code::kNotFound || loaded.error().code == Code::kUnavailable)
+    job.build->lack = loaded.error();
+  return loaded;
 }
 
 Result<Json> parse_report(const std::string& text) {

@@ -5,17 +5,16 @@
 
 namespace tp::analysis {
 
-// What all of a step's shares may save for one plug-in. The merge holds it until the last one is in.
-constexpr size_t kMaxSavedBytesPerStep = size_t{32} << 20;
-
 struct PluginJob {
   std::string name;
   FieldSpec field;
   Stats stats;
   AnalysisOptions options;
+  std::shared_ptr<PluginBuild> build;
 };
 
-// All calls on a mapper come from one thread.
+// A mapper loads the plug-in at once, and all calls on it come from one thread. A reducer loads it in
+// finish().
 std::unique_ptr<Mapper> plugin_mapper(const PluginJob& job);
 std::unique_ptr<Reducer> plugin_reducer(const PluginJob& job);
 
