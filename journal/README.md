@@ -87,6 +87,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Publishing steps side by side](steps-side-by-side.md)
 - [The wait for a burst's results on real links](due-to-visible.md)
 - [Whole-field analyses](analysis.md)
+- [One build of a plug-in for each result](one-build-of-a-plug-in.md)
 - [Quantiles of skewed fields](quantiles-of-skewed-fields.md)
 - [Windows are a function of the store](windows-and-expiry.md)
 - [Deletion on proof](deletion-on-proof.md)

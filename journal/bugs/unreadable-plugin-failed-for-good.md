@@ -19,4 +19,4 @@ This replaces the helper's reading after a failure. All eight steps then had the
 
 **Test.** The same one, and `test_the_others_run_a_plugin_that_the_assembler_hangs_in_reading`.
 
-**What is left.** If the assembler has the hung mount, the other members defer to it as they do to a plug-in that hangs: a step waits 8 s, and 10 s for each plug-in. No test must fail for it, since on a busy machine a backup can take the step first.
+**What is left.** If the assembler has the hung mount, each pass waits a second before another helper joins in. The merge [goes to that helper too](../one-build-of-a-plug-in.md), so the test's eight steps take 9 s.
