@@ -6,7 +6,7 @@ from pathlib import Path, PurePosixPath
 
 ROOT = Path(__file__).resolve().parents[1]
 
-POOL = "cli faults simulation scale store publish"
+POOL = "cli faults simulation scale store publish upgrade"
 RANK = "client writer sharing fields examples"
 RESULTS = "reader fields dashboard"
 # The folders of tests/ that exercise a path, besides the one that has its module's name
