@@ -38,3 +38,19 @@ Pinning ordinary tests to two cores each was not tried: their loads come in burs
 With empty caches CI took 1,505 s, of which 910 were the stages that only compute. That misses the target of 1,200 s. What remains is mostly the simulation's bursts, clang-tidy and the builds under sanitizers.
 
 Five expected failures are still not strict, since each depends on the machine's speed or on a race. Three of them passed in each of two runs on a quiet machine.
+
+## A second pass
+
+CI had grown back to 36 minutes, and nothing recorded where they went. Its summary now gives each stage's start, end and CPU time, and how many cores were busy meanwhile, so a stage that ends alone shows.
+
+| Change | Why |
+|---|---|
+| The model's two long searches start first, side by side | They have one thread each, and ran one after the other for 4.5 minutes at the end of a lane |
+| CTest's simulation tests run with the sweeps, and only those that no sweep repeats | They ran again among the timed tests. 26 of the 43 are the first seeds of a sweep. `tools/unswept.py` compares the commands, so a new test or a shorter sweep cannot drop a seed |
+| `--lost-stripe` is swept once | The sweep with `--coverage` has the same seeds |
+| The fuzzers follow TSan, not the linters | clang-tidy on some 800 sources is the longest lane with empty caches |
+| The other programs are downloaded in the background | The TSan build waited for them |
+| clang-tidy takes the longest sources first | So that none ends alone |
+
+The sweeps were the first suspect, but take only about 4,300 CPU-seconds, a little over two minutes of the machine, judged from 2 to 20 seeds of each.
+Not chosen: more Python tests at once, or computing beside them, which would cost the slack of their deadlines; and skipping the model while its files are unchanged, which needs a cache that CI does not keep.

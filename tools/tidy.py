@@ -60,8 +60,9 @@ def main(build: str, jobs: str, *sources: str) -> int:
     for entry in json.loads((Path(build) / "compile_commands.json").read_text()):
         commands.get(Path(entry["file"]).resolve(), []).append(shlex.split(entry["command"]))
     PASSED.mkdir(parents=True, exist_ok=True)
+    longest_first = sorted(commands, key=lambda file: -file.stat().st_size)
     with ThreadPoolExecutor(int(jobs)) as pool:
-        verdicts = list(pool.map(lambda file: passes(str(file), build, commands[file]), commands))
+        verdicts = list(pool.map(lambda file: passes(str(file), build, commands[file]), longest_first))
     return 0 if all(verdicts) else 1
 
 
