@@ -22,12 +22,20 @@ bool writes_anew(const tidepool::Run& run) {
       .contains(kModeAttribute);
 }
 
+[[noreturn]] void refuse_missed(int64_t number) {
+  refuse(
+      "step {} has expired or been deleted before it was read. To go on with the steps that are left, set "
+      "SkipDeleted to true",
+      number);
+}
+
 }  // namespace
 
 Input::Input(const Settings& settings, const std::string& path)
     : results_(settings.pool),
       simulation_(settings.simulation(path)),
       named_run_(settings.run),
+      skips_deleted_(settings.skips_deleted),
       open_timeout_s_(settings.open_timeout_s > 0 ? settings.open_timeout_s : kDefaultOpenTimeoutS) {}
 
 bool Input::find_run() {
@@ -42,7 +50,11 @@ bool Input::find_run() {
   };
   const std::string& newest = *std::find_if(runs.rbegin(), runs.rend() - 1, counts);
   if (newest == run_name_) return false;
-  run_ = open(newest);
+  // A run that has expired as a whole is no longer listed.
+  if (run_ && !skips_deleted_ && std::ranges::count(runs, run_name_) == 0) {
+    if (const std::optional<int64_t> missed = missed_in(*run_, run_name_)) refuse_missed(*missed);
+  }
+  run_ = skips_deleted_ ? open(newest).skip_deleted() : open(newest);
   run_name_ = newest;
   if (!named_run_) list_timeline();
   return true;
@@ -53,9 +65,26 @@ void Input::list_timeline() {
   const auto timeline = results_.timeline(simulation_);
   is_list_final_ = !timeline.empty() && timeline.back().second == run_name_;
   listed_.clear();
-  if (is_list_final_ || from_ != INT64_MIN || !writes_anew(*run_) || run_->closed())
-    std::ranges::copy_if(timeline, std::back_inserter(listed_),
-                         [&](const auto& source) { return source.first >= from_; });
+  if (!is_list_final_ && from_ == INT64_MIN && writes_anew(*run_) && !run_->closed()) return;
+  std::ranges::copy_if(timeline, std::back_inserter(listed_),
+                       [&](const auto& source) { return source.first >= from_; });
+  if (!skips_deleted_) list_missed_steps();
+}
+
+std::optional<int64_t> Input::missed_in(const tidepool::Run& run, const std::string& name) const {
+  const std::optional<int64_t> missed = run.first_missed(from_);
+  return missed && results_.timeline_source(simulation_, *missed).value_or(name) == name ? missed
+                                                                                         : std::nullopt;
+}
+
+void Input::list_missed_steps() {
+  int64_t expected = from_ == INT64_MIN ? 0 : from_;
+  if (std::ranges::all_of(listed_, [&](const auto& source) { return source.first == expected++; })) return;
+  for (const std::string& name : results_.runs(simulation_)) {
+    if (const std::optional<int64_t> missed = missed_in(results_.run(simulation_, name), name))
+      listed_.emplace_back(*missed, name);
+  }
+  std::ranges::sort(listed_);
 }
 
 void Input::look_for_restart() {
@@ -86,12 +115,15 @@ size_t Input::count_ahead(std::optional<tidepool::Step>& last) {
 }
 
 std::optional<tidepool::Step> Input::take_listed() {
+  const auto [number, name] = listed_.front();
+  std::optional<tidepool::Run> run = name == run_name_ ? run_ : std::nullopt;
   std::optional<tidepool::Step> step;
   try {
-    const auto& [number, run] = listed_.front();
-    step = (run == run_name_ ? *run_ : results_.run(simulation_, run)).step(number);
+    if (!run) run = results_.run(simulation_, name);
+    step = run->step(number);
   } catch (const tidepool::Error& error) {
     if (error.status() != TIDEPOOL_NOT_FOUND) throw;
+    if (!skips_deleted_ && (!run || run->first_missed(number) == number)) refuse_missed(number);
   }
   listed_.pop_front();
   return step;
@@ -128,6 +160,9 @@ adios2::StepStatus Input::next(double timeout_s, std::optional<tidepool::Step>& 
         return adios2::StepStatus::EndOfStream;
       }
     } catch (const tidepool::Error& error) {
+      if (error.status() == TIDEPOOL_NOT_FOUND && !skips_deleted_) {
+        if (const std::optional<int64_t> missed = run_->first_missed(from_)) refuse_missed(*missed);
+      }
       if (error.status() != TIDEPOOL_TIMEOUT) throw;
       if (!find_run() && !is_list_final_) list_timeline();
       if (listed_.empty() && left_s() <= 0) return adios2::StepStatus::NotReady;

@@ -26,12 +26,17 @@ class Input {
   bool find_run();
   void list_timeline();
   void look_for_restart();
-  // Nothing if the step has been deleted since.
+  // Its first step from here on that has been deleted, if the timeline would take that from it.
+  [[nodiscard]] std::optional<int64_t> missed_in(const tidepool::Run& run, const std::string& name) const;
+  // Adds each run's first step that has been missed, so that the error comes in its turn.
+  void list_missed_steps();
+  // Nothing if the step has been deleted since, and may be passed over.
   std::optional<tidepool::Step> take_listed();
 
   tidepool::Results results_;
   std::string simulation_;
   std::optional<std::string> named_run_;
+  bool skips_deleted_;
   double open_timeout_s_;
   std::chrono::steady_clock::time_point opened_ = std::chrono::steady_clock::now();
   std::string run_name_;

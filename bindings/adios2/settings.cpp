@@ -30,6 +30,10 @@ size_t choice_in(const std::string& key, const std::string& text, std::initializ
   return found - words.begin();
 }
 
+bool truth_in(const std::string& key, const std::string& text) {
+  return choice_in(key, text, {"true", "false", "on", "off", "yes", "no"}) % 2 == 0;
+}
+
 // Nothing unless the pattern matches. The variable's own name fits best, and then the longest pattern.
 std::optional<size_t> fit_of(const std::string& pattern, const std::string& variable) {
   const auto spells = [](char given, char own) {
@@ -72,8 +76,8 @@ Settings::Settings(const std::map<std::string, std::string>& parameters) {
     if (same_word(key, "Pool")) pool = text;
     if (same_word(key, "Name")) name = text;
     if (same_word(key, "Run")) run = text;
-    if (same_word(key, "Finish"))
-      finishes = choice_in(key, text, {"true", "false", "on", "off", "yes", "no"}) % 2 == 0;
+    if (same_word(key, "Finish")) finishes = truth_in(key, text);
+    if (same_word(key, "SkipDeleted")) skips_deleted = truth_in(key, text);
     if (same_word(key, "AppendAfterSteps")) append_after = number_in<int64_t>(key, text, INT32_MIN);
     if (same_word(key, "OpenTimeoutSecs")) open_timeout_s = number_in(key, text, 0.0);
     if (same_word(key, "Codec"))

@@ -30,6 +30,7 @@ struct Settings {
   std::optional<std::string> name;
   std::optional<std::string> run;
   bool finishes = true;
+  bool skips_deleted = false;
   int64_t append_after = -1;
   double open_timeout_s = 0;
   tidepool_codec codec = TIDEPOOL_CODEC_FAST;

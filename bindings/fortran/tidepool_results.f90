@@ -141,26 +141,43 @@ contains
   end function
 
   ! Opens the first published step whose number is at least `from`. Without `timeout` it waits until the run ends.
-  integer function run_wait(run, step, from, timeout) result(status)
+  ! A step before it that has expired or been deleted is an error, unless `skip_deleted` is true.
+  integer function run_wait(run, step, from, timeout, skip_deleted) result(status)
     class(tidepool_results_run), intent(in) :: run
     type(tidepool_results_step), intent(out) :: step
     class(*), intent(in) :: from
     real, intent(in), optional :: timeout
-    integer, parameter :: timed_out = 8
+    logical, intent(in), optional :: skip_deleted
+    integer, parameter :: not_found = 5, timed_out = 8
+    type(c_ptr) :: waited
+    logical :: skips
     real, parameter :: longest = 1e6
-    integer(int64) :: lowest, found
+    integer(int64) :: lowest, found, gone
     real :: left
     left = huge(left)
     if (present(timeout)) left = merge(timeout, left, timeout >= 0)
     status = 0
     call widen(from, lowest, status)
     if (status /= 0) return
+    skips = .false.
+    if (present(skip_deleted)) skips = skip_deleted
+    waited = run%handle
+    if (skips) status = r_run_skip_deleted(run%handle, waited)
+    if (status /= 0) return
+    gone = huge(gone)
     do
-      status = r_run_wait(run%handle, lowest, int(1000*min(left, longest), c_int32_t), found)
-      left = left - longest
-      if (status /= timed_out .or. left <= 0) exit
+      status = r_run_wait(waited, lowest, int(1000*min(left, longest), c_int32_t), found)
+      if (status == 0) then
+        status = run%step(step, found)
+        ! It may have gone between being seen and being opened.
+        if (status /= not_found .or. found == gone) exit
+        gone = found
+      else
+        left = left - longest
+        if (status /= timed_out .or. left <= 0) exit
+      end if
     end do
-    if (status == 0) status = run%step(step, found)
+    if (skips) call r_run_close(waited)
   end function
 
   ! `values` is as for a step's `read` with `start`, and has one more dimension, its last, for the steps.

@@ -105,6 +105,12 @@ module tidepool_results_c
       type(c_ptr), intent(inout) :: opened
     end function
 
+    integer(c_int) function r_run_skip_deleted(run, opened) bind(c, name="tidepool_results_run_skip_deleted")
+      import
+      type(c_ptr), value :: run
+      type(c_ptr), intent(inout) :: opened
+    end function
+
     integer(c_int) function r_run_json(run, json) bind(c, name="tidepool_results_run_json")
       import
       type(c_ptr), value :: run

@@ -52,6 +52,8 @@ TIDEPOOL_API tidepool_status tidepool_results_run_open(const tidepool_results* r
                                                        const char* simulation, const char* run,
                                                        tidepool_results_run** opened);
 TIDEPOOL_API void tidepool_results_run_close(tidepool_results_run* run);
+/* Without its simulation's. Owned by the handle. */
+TIDEPOOL_API const char* tidepool_results_run_name(const tidepool_results_run* run);
 /* The declaration. */
 TIDEPOOL_API tidepool_status tidepool_results_run_json(const tidepool_results_run* run, char** json);
 /* The published steps, ascending, read afresh. */
@@ -73,13 +75,24 @@ TIDEPOOL_API tidepool_status tidepool_results_run_state(const tidepool_results_r
                                                         tidepool_results_state* state);
 /* Waits for the first published step whose number is at least `from`. TIDEPOOL_CLOSED if the run has ended
  * without one, and TIDEPOOL_TIMEOUT if there is none in time. If the store hangs, that comes 2 s late, and a
- * thread stays behind until the store's request has ended. */
+ * thread stays behind until the store's request has ended.
+ *
+ * TIDEPOOL_NOT_FOUND if it would have to pass a step that has expired or been deleted, other than by the
+ * run's own `drop_snapshots`. Unless the run has declared an expiry, INT64_MIN stands for the oldest step
+ * that is left. */
 TIDEPOOL_API tidepool_status tidepool_results_run_wait(const tidepool_results_run* run, int64_t from,
                                                        uint32_t timeout_ms, int64_t* step);
 /* The same, but it sees each request to its end, however long that takes. For a loop of short waits, in which
  * the call above would never get the answer of a slow store. */
 TIDEPOOL_API tidepool_status tidepool_results_run_poll(const tidepool_results_run* run, int64_t from,
                                                        uint32_t period_ms, int64_t* step);
+/* Opens the same run again, with waits that pass over every deleted step. */
+TIDEPOOL_API tidepool_status tidepool_results_run_skip_deleted(const tidepool_results_run* run,
+                                                               tidepool_results_run** opened);
+/* The first step from `from` on that a wait would not pass over, for a reader that takes its steps from a
+ * list. */
+TIDEPOOL_API tidepool_status tidepool_results_run_first_missed(const tidepool_results_run* run, int64_t from,
+                                                               int* has_any, int64_t* step);
 
 /* TIDEPOOL_NOT_FOUND if the step is not declared, not published yet, or deleted. */
 TIDEPOOL_API tidepool_status tidepool_results_step_open(const tidepool_results_run* run, int64_t step,

@@ -212,6 +212,9 @@ class Step {
 
 class Run {
  public:
+  // Of the run, without its simulation's.
+  [[nodiscard]] std::string name() const { return tidepool_results_run_name(handle_.get()); }
+
   [[nodiscard]] std::vector<int64_t> steps() const {
     detail::HandedOut<int64_t> steps;
     check(tidepool_results_run_steps(handle_.get(), &steps.data, &steps.count));
@@ -251,14 +254,36 @@ class Run {
   }
 
   // The first published step whose number is at least `from`, or none if the run is closed without one.
-  // Throws TIDEPOOL_TIMEOUT.
+  // Throws TIDEPOOL_TIMEOUT, or TIDEPOOL_NOT_FOUND if a step has expired, as tidepool_results_run_wait()
+  // says.
   [[nodiscard]] std::optional<Step> wait(int64_t from, std::chrono::milliseconds timeout) const {
-    int64_t number = 0;
     const auto timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(timeout.count(), 0, UINT32_MAX));
-    const tidepool_status status = tidepool_results_run_wait(handle_.get(), from, timeout_ms, &number);
-    if (status == TIDEPOOL_CLOSED) return std::nullopt;
-    check(status);
-    return step(number);
+    for (std::optional<int64_t> gone;;) {  // A step may go between being seen and being opened.
+      int64_t number = 0;
+      const tidepool_status status = tidepool_results_run_wait(handle_.get(), from, timeout_ms, &number);
+      if (status == TIDEPOOL_CLOSED) return std::nullopt;
+      check(status);
+      tidepool_results_step* opened = nullptr;
+      const tidepool_status opening = tidepool_results_step_open(handle_.get(), number, &opened);
+      if (opening == TIDEPOOL_OK) return Step(opened, number);
+      if (opening != TIDEPOOL_NOT_FOUND || gone == number) check(opening);
+      gone = number;
+    }
+  }
+
+  // The same run, with waits that pass over every deleted step.
+  [[nodiscard]] Run skip_deleted() const {
+    tidepool_results_run* opened = nullptr;
+    check(tidepool_results_run_skip_deleted(handle_.get(), &opened));
+    return Run(opened);
+  }
+
+  // The first step from `from` on that wait() would not pass over.
+  [[nodiscard]] std::optional<int64_t> first_missed(int64_t from) const {
+    int has_any = 0;
+    int64_t number = 0;
+    check(tidepool_results_run_first_missed(handle_.get(), from, &has_any, &number));
+    return has_any != 0 ? std::optional(number) : std::nullopt;
   }
 
   [[nodiscard]] bool closed() const {
@@ -322,6 +347,17 @@ class Results {
     std::vector<std::pair<int64_t, std::string>> sources(steps.count);
     for (size_t i = 0; i < steps.count; ++i) sources[i] = {steps.data[i], runs.data[i]};
     return sources;
+  }
+
+  // The run that the timeline takes this step from, if that run has it. Nothing if no run can.
+  [[nodiscard]] std::optional<std::string> timeline_source(const std::string& simulation,
+                                                           int64_t step) const {
+    tidepool_results_run* opened = nullptr;
+    const tidepool_status status =
+        tidepool_results_timeline_source(handle_.get(), simulation.c_str(), step, &opened);
+    if (status == TIDEPOOL_NOT_FOUND) return std::nullopt;
+    check(status);
+    return Run(opened).name();
   }
 
  private:

@@ -172,7 +172,7 @@ def test_appending_counts_deleted_steps(site):
 
 
 def test_a_reader_passes_steps_that_are_deleted_before_it_reaches_them(site):
-    site.use_pool()
+    site.use_pool(SkipDeleted=True)
     site.python(WRITE + "write('passed.bp', 'w', 0, 1, 2, 3)")
     published(site.pool, "passed", 3)
     remove = [str(BUILD / "bin/tidepool"), "rm", str(site.pool.store), "passed", "--before", "3"]

@@ -401,3 +401,21 @@ with adios2.Stream(io, "stale.bp", "w", MPI.COMM_WORLD) as file:
     assert site.python("""
 with adios2.Stream(io, "stale.bp", "r") as file:
     print(*("now" in file.available_attributes() for _ in file.steps(2)))""").stdout == "True False\n"
+
+
+@pytest.mark.parametrize("name, files", [("behind", [("w", 0, 1, 2)]), ("split", [("w", 0, 1), ("a", 2)])])
+@pytest.mark.parametrize("skips", [False, True])
+def test_a_reader_passes_over_a_deleted_step_only_if_it_is_told_to(site, name, files, skips):
+    name += f"-{skips}"
+    site.use_pool(Name=name, SkipDeleted=skips)
+    site.python(WRITE + "".join(f"write('f', *{file})\n" for file in files))
+    first = tidepool.results(site.pool.store).runs(name)[0].run
+    done = site.python(f"""
+import subprocess
+with adios2.Stream(io, "f", "r") as file:
+    for _ in file.steps():
+        print(file.read("n"))
+        subprocess.run({[str(TIDEPOOL), "rm", str(site.pool.dir), name, "--run", first, "--before", "2"]},
+                       check=True, capture_output=True)""", check=skips)
+    assert done.stdout.split() == (["0", "2"] if skips else ["0"])
+    assert skips or "step 1 has expired or been deleted" in done.stderr

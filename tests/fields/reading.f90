@@ -25,6 +25,14 @@ program reading
   call store%close()
   call read_whole_steps()
   call run%close()
+  call check(store%open(path))
+  call check(store%run(run, "without-its-first"))
+  call refused(run%wait(step, 0), TIDEPOOL_NOT_FOUND, "skip_deleted")
+  call check(run%wait(step, 0, skip_deleted=.true.))
+  call expect(step%number == 1, "the step after a deleted one")
+  call step%close()
+  call run%close()
+  call store%close()
   deallocate (names, text, info%shape, info%levels)
 
 contains

@@ -24,4 +24,9 @@ def test_fortran_reads_declared_runs_and_whole_steps(shared_pool):
                 step.append("ions", {"id": np.uint64([5, 6, 7])})
                 step.append("none", {"x": np.zeros(0)})
                 step.set_attributes({"seen": number})
+        sim = client.open("without-its-first", writer=0, writers=1)
+        for number in 0, 1:
+            with sim.step(number) as step:
+                step.put("dt", 0.25)
+    shared_pool.run("rm", "without-its-first", "--before", 1)
     assert run_program(BUILD / "bin/reading_in_fortran", shared_pool.store).stderr == ""

@@ -38,6 +38,16 @@ TEST_F(Interface, ListsRunsAndWaitsForSteps) {
   EXPECT_EQ(status_thrown_by([&] { return results.run("other"); }), TIDEPOOL_NOT_FOUND);
 }
 
+TEST_F(Interface, AWaitPassesOverADeletedStepOnlyIfItIsAskedTo) {
+  small_run("a", 0, 3, 1);
+  const tidepool::Run run = tidepool::Results(folder).run("sim");
+  ASSERT_TRUE(mark_deleted(*store, Reader::open(folder)->run("sim")->id(), StepRange{1, 2}));
+  EXPECT_EQ(run.skip_deleted().wait(1, 0ms)->number(), 20);
+  EXPECT_EQ(status_thrown_by([&] { return run.wait(1, 0ms); }), TIDEPOOL_NOT_FOUND);
+  EXPECT_EQ(run.first_missed(0), 10);
+  EXPECT_EQ(run.first_missed(11), std::nullopt);
+}
+
 TEST_F(Interface, ReadsAFieldInItsOwnDimensions) {
   RunWriter(*store, {{"sim", "0"}, 0, 1, {{.name = "f", .dimensions = 2, .shape = {1, 3, 5}, .blocks = 4}}})
       .publish(0, 0);

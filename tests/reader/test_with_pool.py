@@ -88,7 +88,7 @@ def test_a_run_goes_on_after_its_steps_are_deleted(shared_pool, client):
     run.wait(0, timeout=60)
     shared_pool.run("rm", "pruned", "--before", 99)
     send(sim, 1, 1, blocks=[1])
-    assert_allclose(run.wait(0, timeout=60)["rho"], values(1), rtol=0, atol=BOUND)
+    assert_allclose(run.wait(0, timeout=60, skip_deleted=True)["rho"], values(1), rtol=0, atol=BOUND)
     assert run.steps() == [1]
 
 

@@ -7,6 +7,8 @@
 namespace tp {
 namespace {
 
+constexpr std::string_view kDropPrefix = "dropped-";
+
 Result<std::set<StepIndex>> steps_with_a_folder(Store& store, const RunId& run) {
   return store.list(layout::steps_folder(run)).map([](const std::vector<StoreEntry>& folders) {
     std::set<StepIndex> steps;
@@ -24,14 +26,14 @@ Result<bool> has_files(Store& store, const RunId& run, StepIndex step) {
 }
 
 // As they are named, so they may overlap.
-Result<Marks> list_marks(Store& store, const RunId& run) {
+Result<Marks> list_marks(Store& store, const RunId& run, std::string_view prefix) {
   const std::string folder = layout::run_folder(run);
   return store.list(folder).map([&](const std::vector<StoreEntry>& files) {
     Marks marks;
     for (const StoreEntry& file : files) {
       if (folder + '/' + file.name == layout::intact(run)) marks.has_intact = true;
-      if (!file.name.starts_with(layout::kDeletionPrefix)) continue;
-      const std::string range = file.name.substr(layout::kDeletionPrefix.size());
+      if (!file.name.starts_with(prefix)) continue;
+      const std::string range = file.name.substr(prefix.size());
       const size_t dash = range.find('-');
       const auto from = layout::number_in(range.substr(0, dash));
       const auto to = layout::number_in(range.substr(dash + 1));
@@ -44,6 +46,39 @@ Result<Marks> list_marks(Store& store, const RunId& run) {
 const StepRange* mark_over(const Marks& marks, StepIndex step) {
   const auto mark = std::ranges::upper_bound(marks.deleted, step, {}, &StepRange::to);
   return mark != marks.deleted.end() && mark->has(step) ? &*mark : nullptr;
+}
+
+Result<Marks> joined_marks(Store& store, const RunId& run, std::string_view prefix) {
+  return list_marks(store, run, prefix).map([](Marks&& marks) {
+    marks.add({});
+    return std::move(marks);
+  });
+}
+
+Result<> write_marks(Store& store, const RunId& run, std::string_view prefix,
+                     std::span<const StepRange> steps) {
+  const Result<Marks> older = list_marks(store, run, prefix);
+  if (!older) return fail(older.error());
+  Marks all = *older;
+  all.add(steps);
+  Marks written;
+  for (const StepRange& each : steps) {
+    if (each.from < each.to) written.deleted.push_back(*mark_over(all, each.from));
+  }
+  written.add({});
+  const auto key_of = [&](const StepRange& mark) {
+    std::string key = layout::deletion(run, mark.from, mark.to);
+    return key.replace(key.rfind('/') + 1, layout::kDeletionPrefix.size(), prefix);
+  };
+  Result<> done;
+  for (const StepRange& mark : written.deleted) {
+    if (done) done = store.put(key_of(mark), {});
+  }
+  for (const StepRange& mark : older->deleted) {
+    const StepRange* wider = mark_over(written, mark.from);
+    if (done && wider != nullptr && *wider != mark) done = store.remove(key_of(mark));
+  }
+  return done;
 }
 
 }  // namespace
@@ -62,32 +97,19 @@ void Marks::add(std::span<const StepRange> more) {
 bool Marks::cover(StepIndex step) const { return mark_over(*this, step) != nullptr; }
 
 Result<Marks> read_marks(Store& store, const RunId& run) {
-  return list_marks(store, run).map([](Marks&& marks) {
-    marks.add({});
-    return std::move(marks);
-  });
+  return joined_marks(store, run, layout::kDeletionPrefix);
+}
+
+Result<Marks> read_drop_marks(Store& store, const RunId& run) {
+  return joined_marks(store, run, kDropPrefix);
 }
 
 Result<> mark_deleted(Store& store, const RunId& run, std::span<const StepRange> steps) {
-  const Result<Marks> older = list_marks(store, run);
-  if (!older) return fail(older.error());
-  Marks all = *older;
-  all.add(steps);
-  Marks written;
-  for (const StepRange& each : steps) {
-    if (each.from < each.to) written.deleted.push_back(*mark_over(all, each.from));
-  }
-  written.add({});
-  Result<> done;
-  for (const StepRange& mark : written.deleted) {
-    if (done) done = store.put(layout::deletion(run, mark.from, mark.to), {});
-  }
-  for (const StepRange& mark : older->deleted) {
-    const StepRange* wider = mark_over(written, mark.from);
-    if (done && wider != nullptr && *wider != mark)
-      done = store.remove(layout::deletion(run, mark.from, mark.to));
-  }
-  return done;
+  return write_marks(store, run, layout::kDeletionPrefix, steps);
+}
+
+Result<> mark_dropped(Store& store, const RunId& run, std::span<const StepRange> steps) {
+  return write_marks(store, run, kDropPrefix, steps);
 }
 
 Result<std::vector<StepIndex>> deleted_among(Store& store, const RunId& run,

@@ -34,6 +34,11 @@ struct Marks {
 };
 Result<Marks> read_marks(Store& store, const RunId& run);
 
+// Which steps went by their fields' `drop_snapshots`, since their empty manifests no longer show it. These
+// marks come first, and prove no deletion.
+Result<> mark_dropped(Store& store, const RunId& run, std::span<const StepRange> steps);
+Result<Marks> read_drop_marks(Store& store, const RunId& run);
+
 // Those of the steps with an empty manifest that were deleted. The manifests of the others are damaged.
 Result<std::vector<StepIndex>> deleted_among(Store& store, const RunId& run,
                                              std::span<const StepIndex> emptied);

@@ -14,6 +14,7 @@ struct tidepool_results {
 };
 struct tidepool_results_run {
   tp::Run run;
+  tp::AtDeleted at_deleted = tp::AtDeleted::kFail;
 };
 struct tidepool_results_step {
   tp::Step step;

@@ -13,15 +13,17 @@ using tp::capi::hand_out_texts;
 namespace {
 
 // Run::wait(), left behind on a thread of its own if the store keeps it past its time.
-Result<int64_t> wait_on_time(const tp::Run& run, int64_t from, std::chrono::milliseconds timeout) {
+Result<int64_t> wait_on_time(const tidepool_results_run& handle, int64_t from,
+                             std::chrono::milliseconds timeout) {
   constexpr std::chrono::seconds kGrace{2};  // For the last look, or the only one.
-  std::packaged_task<Result<int64_t>()> wait([=] { return run.wait(from, timeout); });
+  const auto look = [=] { return handle.run.wait(from, timeout, handle.at_deleted); };
+  std::packaged_task<Result<int64_t>()> wait(look);
   std::future<Result<int64_t>> found = wait.get_future();
   std::thread thread;
   try {
     thread = std::thread(std::move(wait));
   } catch (const std::system_error&) {  // The process is at its limit of threads.
-    return run.wait(from, timeout);
+    return look();
   }
   if (found.wait_for(timeout + kGrace) == std::future_status::timeout) {
     thread.detach();
@@ -141,6 +143,10 @@ tidepool_status tidepool_results_run_open(const tidepool_results* results, const
 
 void tidepool_results_run_close(tidepool_results_run* run) { delete run; }
 
+const char* tidepool_results_run_name(const tidepool_results_run* run) {
+  return run == nullptr ? "" : run->run.id().run.c_str();
+}
+
 tidepool_status tidepool_results_run_json(const tidepool_results_run* run, char** json) {
   return call({run, json}, [&] {
     *json = hand_out(tp::describe(run->run.info()));
@@ -182,8 +188,26 @@ tidepool_status tidepool_results_run_state(const tidepool_results_run* run, tide
 tidepool_status tidepool_results_run_wait(const tidepool_results_run* run, int64_t from, uint32_t timeout_ms,
                                           int64_t* step) {
   return call({run, step}, [&] {
-    return wait_on_time(run->run, from, std::chrono::milliseconds(timeout_ms)).map([&](int64_t found) {
+    return wait_on_time(*run, from, std::chrono::milliseconds(timeout_ms)).map([&](int64_t found) {
       *step = found;
+    });
+  });
+}
+
+tidepool_status tidepool_results_run_skip_deleted(const tidepool_results_run* run,
+                                                  tidepool_results_run** opened) {
+  return call({run, opened}, [&] {
+    *opened = new tidepool_results_run{run->run, tp::AtDeleted::kPass};
+    return Result<>();
+  });
+}
+
+tidepool_status tidepool_results_run_first_missed(const tidepool_results_run* run, int64_t from, int* has_any,
+                                                  int64_t* step) {
+  return call({run, has_any, step}, [&] {
+    return run->run.first_missed(from).map([&](std::optional<int64_t> missed) {
+      *has_any = missed ? 1 : 0;
+      *step = missed.value_or(0);
     });
   });
 }
@@ -191,7 +215,7 @@ tidepool_status tidepool_results_run_wait(const tidepool_results_run* run, int64
 tidepool_status tidepool_results_run_poll(const tidepool_results_run* run, int64_t from, uint32_t period_ms,
                                           int64_t* step) {
   return call({run, step}, [&] {
-    return run->run.wait(from, std::chrono::milliseconds(period_ms)).map([&](int64_t found) {
+    return run->run.wait(from, std::chrono::milliseconds(period_ms), run->at_deleted).map([&](int64_t found) {
       *step = found;
     });
   });

@@ -255,6 +255,10 @@ Result<> Visit::thin(const Rules& rules, const TimeOfDay& now) {
   note_.lasting = std::move(thinning.note.lasting);
   report_.is_over &= !thinning.has_more;
   if (thinning.due_unix_ms) come_back_at(*thinning.due_unix_ms, now);
+  // A full store must get its room all the same. A follower then takes the steps for expired.
+  const Result<> marked =
+      thinning.drops.empty() ? Result<>() : mark_dropped(run_->store(), run_->id(), thinning.drops);
+  if (!marked && marked.error().code != Code::kNoSpace) return marked;
   if (const Result<Removed> dropped = remove_published(*run_, thinning.drops, false); went_well(dropped)) {
     report_.deleted += dropped->steps;
     if (went_well(dropped->unrecorded ? fail(*dropped->unrecorded) : Result<>()))

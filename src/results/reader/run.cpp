@@ -25,6 +25,14 @@ tl::unexpected<Error> deleted_step(const RunId& run, int64_t number) {
   return fail(Code::kNotFound, "step {} of {} has been deleted", number, to_string(run));
 }
 
+tl::unexpected<Error> missed_step(const RunId& run, int64_t number) {
+  return fail(
+      Code::kNotFound,
+      "step {} of {} has expired or been deleted before it was read. To go on with the steps that are "
+      "left, ask for skip_deleted",
+      number, to_string(run));
+}
+
 // A follower must not take a run's removal for its end.
 tl::unexpected<Error> cut_off(const Error& error) {
   return fail(is_removal(error) ? Error{Code::kConflict, error.message} : error);
@@ -209,15 +217,16 @@ Result<RunState> Run::state() const {
   });
 }
 
-Result<int64_t> Run::wait(int64_t from, std::chrono::milliseconds timeout) const {
+Result<int64_t> Run::wait(int64_t from, std::chrono::milliseconds timeout, AtDeleted at_deleted) const {
   using std::chrono::milliseconds;
+  if (begins_at_oldest_left(from)) at_deleted = AtDeleted::kPass;
   const auto started = std::chrono::steady_clock::now();
   for (uint64_t polls = 0;; ++polls) {
     // In this order, so that a step published just before the close is not missed.
     const Result<bool> ended = closed();
     if (!ended) return cut_off(ended.error());
     const Result<std::optional<int64_t>> found =
-        first_published(from, *ended, polls % kPollsPerLookAhead == 0);
+        first_published(from, *ended, polls % kPollsPerLookAhead == 0, at_deleted);
     if (!found) return cut_off(found.error());
     if (const std::optional<int64_t>& number = *found) return *number;
     if (*ended) return fail(Code::kClosed, "{} is closed, and has no further step", to_string(id()));
@@ -230,13 +239,42 @@ Result<int64_t> Run::wait(int64_t from, std::chrono::milliseconds timeout) const
   }
 }
 
+Result<std::optional<int64_t>> Run::first_missed(int64_t from) const {
+  const Result<std::vector<StepState>> listed = list_steps(*store_, info());
+  if (!listed) return fail(listed.error());
+  Result<StepIndex> first = numbering_->index_from(from);
+  if (!first) return fail(first.error());
+  while (begins_at_oldest_left(from) && *first < listed->size() && (*listed)[*first] == StepState::kDeleted)
+    ++*first;
+  return first_missed_among(*listed, *first);
+}
+
+Result<std::optional<int64_t>> Run::first_missed_among(std::span<const StepState> listed,
+                                                       StepIndex from) const {
+  Marks dropped;
+  int looks_left = 2;  // A listing can miss a mark while a wider one takes its place.
+  for (StepIndex index = from; index < listed.size(); ++index) {
+    while (listed[index] == StepState::kDeleted && !dropped.cover(index)) {
+      if (looks_left-- == 0) return numbering_->number_of(index);
+      const Result<Marks> marks = read_drop_marks(*store_, id());
+      if (!marks) return fail(marks.error());
+      dropped.add(marks->deleted);
+    }
+  }
+  return std::nullopt;
+}
+
 // Polling looks at one manifest's first byte, however long the run is. Only a deleted step calls for a
 // listing, or an absent one that may be lost: if the run has ended, or the next step is there.
-Result<std::optional<int64_t>> Run::first_published(int64_t from, bool ended, bool look_ahead) const {
+Result<std::optional<int64_t>> Run::first_published(int64_t from, bool ended, bool look_ahead,
+                                                    AtDeleted at_deleted) const {
   const Result<StepIndex> next = numbering_->index_from(from);
   if (!next) return fail(next.error());
   StepIndex index = *next;
-  if (const std::lock_guard lock(fork_lock()); learnt_->deleted.has(index)) index = learnt_->deleted.to;
+  const bool must_look = at_deleted == AtDeleted::kFail;
+  if (const std::lock_guard lock(fork_lock());
+      learnt_->deleted.has(index) && (learnt_->were_dropped || !must_look))
+    index = learnt_->deleted.to;
   // A whole step that has been published just now may have a lower number. The next look goes past it.
   const auto if_late_enough = [&] {
     return numbering_->number_of(index).map(
@@ -258,7 +296,19 @@ Result<std::optional<int64_t>> Run::first_published(int64_t from, bool ended, bo
   const Result<std::vector<StepState>> listed = list_steps(*store_, info());
   if (!listed) return fail(listed.error());
   while (index < listed->size() && (*listed)[index] == StepState::kDeleted) ++index;
-  if (const std::lock_guard lock(fork_lock()); index > *next) learnt_->deleted = {*next, index};
+  // The listing may have a whole step that `next` did not know of, with a lower number.
+  const Result<StepIndex> first = index > *next ? numbering_->index_from(from) : next;
+  if (!first) return fail(first.error());
+  if (index > *first && must_look) {
+    const Result<std::optional<int64_t>> missed =
+        first_missed_among(std::span(*listed).first(std::min<size_t>(index, listed->size())), *first);
+    if (!missed) return missed;
+    if (*missed) return missed_step(id(), **missed);
+  }
+  if (const std::lock_guard lock(fork_lock()); index > *first) {
+    learnt_->deleted = {*first, index};
+    learnt_->were_dropped = must_look;
+  }
   if (index >= listed->size()) return std::nullopt;
   if ((*listed)[index] == StepState::kLost) return lost_manifest(*this, index);
   return if_late_enough();

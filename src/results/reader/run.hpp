@@ -22,6 +22,9 @@ enum class RunState : uint8_t {
 const char* name_of(RunState state);
 inline bool is_closed(RunState state) { return state == RunState::kFinished || state == RunState::kClosed; }
 
+// What a wait does if it would have to pass a deleted step that the run has not asked to drop.
+enum class AtDeleted : uint8_t { kPass, kFail };
+
 class Run {
  public:
   Run(std::shared_ptr<Store> store, RunInfo info);
@@ -56,22 +59,33 @@ class Run {
 
   // Waits for the first published step whose number is at least `from`. kClosed if the run has ended
   // without one, and kTimeout if there is none in time. A timeout of zero looks once.
-  [[nodiscard]] Result<int64_t> wait(int64_t from, std::chrono::milliseconds timeout) const;
+  // With kFail, kNotFound if first_missed() comes before that step.
+  [[nodiscard]] Result<int64_t> wait(int64_t from, std::chrono::milliseconds timeout,
+                                     AtDeleted at_deleted = AtDeleted::kPass) const;
+  // The first deleted step from `from` on that the run has not asked to drop. Unless the run has declared an
+  // expiry, INT64_MIN stands for the oldest step that is left.
+  [[nodiscard]] Result<std::optional<int64_t>> first_missed(int64_t from) const;
 
  private:
   using SharedManifest = std::shared_ptr<const Manifest>;
   // What it has seen that never changes. Guarded by fork_lock().
   struct Learnt {
-    SharedManifest first;     // Once it has been read for its static fields.
-    StepIndex published = 0;  // At least so many steps are.
-    StepRange deleted;        // The last steps that a wait had to pass.
+    SharedManifest first;       // Once it has been read for its static fields.
+    StepIndex published = 0;    // At least so many steps are.
+    StepRange deleted;          // The last steps that a wait had to pass.
+    bool were_dropped = false;  // It has seen that all of those were.
   };
 
   [[nodiscard]] Result<Step> unless_deleted(const Step& step, const Result<bool>& deleted) const;
   [[nodiscard]] Result<SharedManifest> manifest(StepIndex index) const;
   [[nodiscard]] Result<SharedManifest> manifest_of_static_fields() const;
-  [[nodiscard]] Result<std::optional<int64_t>> first_published(int64_t from, bool ended,
-                                                               bool look_ahead) const;
+  [[nodiscard]] Result<std::optional<int64_t>> first_published(int64_t from, bool ended, bool look_ahead,
+                                                               AtDeleted at_deleted) const;
+  [[nodiscard]] bool begins_at_oldest_left(int64_t from) const {
+    return from == INT64_MIN && !declaration().expiry.is_set();
+  }
+  [[nodiscard]] Result<std::optional<int64_t>> first_missed_among(std::span<const StepState> listed,
+                                                                  StepIndex from) const;
 
   std::shared_ptr<RunFolder> store_;
   std::shared_ptr<const RunInfo> info_;

@@ -58,6 +58,8 @@ _run_steps = _bind("run_steps", _P, _P, _P)
 _run_ended = _bind("run_ended", _P, _P)
 _run_state = _bind("run_state", _P, _P)
 _run_poll = _bind("run_poll", _P, c_int64, c_uint32, _P)
+_run_skip_deleted = _bind("run_skip_deleted", _P, _P)
+_run_first_missed = _bind("run_first_missed", _P, c_int64, _P, _P)
 _run_last = _bind("run_last_published", _P, _P)
 _run_statistics = _bind("run_statistics", _P, c_char_p, c_int, _P, c_size_t, _P)
 _run_series = _bind("run_series", _P, c_char_p, c_int, _P, c_size_t, _P, _P, c_size_t, _P)
@@ -198,6 +200,7 @@ class RunHandle:
             self.pointer = _handle(self, _run_close, _run_open, store.pointer, name, run)
         else:
             self.pointer = _handle(self, _run_close, _timeline_source, store.pointer, name, source_of)
+        self._skipping = _handle(self, _run_close, _run_skip_deleted, self.pointer)
         self.declared = _json(_run_json, self.pointer)
 
     @staticmethod
@@ -225,8 +228,15 @@ class RunHandle:
         return ("open", "idle", "finished", "closed")[int(_out(c_int, _run_state, self.pointer))]
 
     @_asks_store
-    def poll(self, first: int, period_ms: int) -> int:
-        return int(_out(c_int64, _run_poll, self.pointer, first, period_ms))
+    def poll(self, first: int, period_ms: int, skip_deleted: bool) -> int:
+        pointer = self._skipping if skip_deleted else self.pointer
+        return int(_out(c_int64, _run_poll, pointer, first, period_ms))
+
+    @_asks_store
+    def first_missed(self, first: int) -> int | None:
+        has_any = c_int()
+        number = int(_out(c_int64, _run_first_missed, self.pointer, first, byref(has_any)))
+        return number if has_any.value else None
 
     @_asks_store
     def last_published(self) -> int:

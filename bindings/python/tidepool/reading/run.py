@@ -53,36 +53,42 @@ class Run(Series):
     def __getitem__(self, number: int) -> Step:
         return Step(StepHandle(self._handle, step_number(number)))
 
-    def wait(self, step: int | None = None, timeout: float | None = None) -> Step:
+    def wait(self, step: int | None = None, timeout: float | None = None, *,
+             skip_deleted: bool = False) -> Step:
         """Waits for the first published step whose number is at least `step`; by default, for a new one.
 
-        Raises Closed if the run ends without one, and Timeout after `timeout` seconds.
+        Raises Closed if the run ends without one, and Timeout after `timeout` seconds. A deleted step
+        before it is an error, as in `follow`.
         """
         with time_limit(timeout):
             if step is None:
                 step = STEP_NUMBERS[0]
                 with contextlib.suppress(Missing):
                     step = self._handle.last_published() + 1
-            return self._wait(step, timeout, until_idle=False)
+            return self._wait(step, timeout, False, skip_deleted)
 
     def follow(self, start: int | None = None, timeout: float | None = None, *,
-               until_idle: bool = False) -> Iterator[Step]:
+               until_idle: bool = False, skip_deleted: bool = False) -> Iterator[Step]:
         """Yields each step from `start` on as it is published, and ends when the run is finished or closed.
 
         With `until_idle` it also ends when the run is idle, as it becomes if its writers die. `state()` then
         tells which it was. Raises Timeout if no step comes for `timeout` seconds.
+
+        Raises NotFound at a step that has expired or been deleted, unless `skip_deleted` is set or the run
+        has dropped it by `drop_snapshots`. Without `start`, it begins at the oldest step that is left, unless
+        the run has declared an expiry.
         """
         first = STEP_NUMBERS[0] if start is None else start
         while True:
             try:
                 with time_limit(timeout):
-                    step = self._wait(first, timeout, until_idle)
+                    step = self._wait(first, timeout, until_idle, skip_deleted)
             except errors.Closed:
                 return
             yield step
             first = step.number + 1
 
-    def _wait(self, step: int, timeout: float | None, until_idle: bool) -> Step:
+    def _wait(self, step: int, timeout: float | None, until_idle: bool, skip_deleted: bool) -> Step:
         first = min(max(step_number(step), STEP_NUMBERS[0]), STEP_NUMBERS[-1])
         waits = polls(timeout, f"step {first} of {self.name!r}")
         is_idle = idle_check(self.state)
@@ -90,9 +96,12 @@ class Run(Series):
             seconds = next(waits)
             # In this order, so that a step published just before the run fell idle is not missed.
             idle = until_idle and is_idle()
-            # Missing: the step was deleted between being seen and being opened.
-            with contextlib.suppress(errors.Timeout, Missing):
-                return self[self._handle.poll(first, math.ceil(seconds * 1000))]
+            with contextlib.suppress(errors.Timeout):
+                number = self._handle.poll(first, math.ceil(seconds * 1000), skip_deleted)
+                # The step was deleted between being seen and being opened. The next look judges that.
+                with contextlib.suppress(Missing):
+                    return self[number]
+                continue
             if idle:
                 raise errors.Closed(f"run {self.run!r} of {self.name!r} is idle")
 

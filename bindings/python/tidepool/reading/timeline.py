@@ -20,45 +20,79 @@ class _Watch:
     In between it asks each run that may go on for its next step.
     """
 
-    def __init__(self, store: StoreHandle, name: str, start: int):
-        self._store, self._name, self._start = store, name, start
+    def __init__(self, store: StoreHandle, name: str, start: int, skip_deleted: bool):
+        self._store, self._name, self._start, self._skips = store, name, start, skip_deleted
         self._open = functools.cache(functools.partial(RunHandle, store, name))
         self._seen: set[tuple[int, str]] = set()
         self._runs: list[str] = []
         self._next: dict[str, int] = {}
+        self._after_taken: dict[str, int] = {}  # Unlike `_next`, it outlasts a listing.
 
     def ended(self, runs: list[str]) -> bool:
         return self._open(runs[-1]).ended()
 
     def fresh(self, runs: list[str], is_last_look: bool) -> list[Source]:
         if runs != self._runs or is_last_look:
+            # A run that has expired as a whole is no longer listed.
+            gone = [self._open(run) for run in self._next if run not in runs and run in self._after_taken]
             self._open.cache_clear()
-            self._runs, self._next = runs, dict.fromkeys(runs, self._start)
-            return self._take(self._store.timeline(self._name).items())
+            for handle in gone:
+                if (missed := self._missed_in(handle)) is not None:
+                    return [(handle, missed)]
+            self._runs, self._next = runs, {run: self._after_taken.get(run, self._start) for run in runs}
+            return self._take(self._listed())
         for run in list(self._next):
             try:
-                number = self._open(run).poll(min(self._next[run], STEP_NUMBERS[-1]), 0)
+                number = self._open(run).poll(min(self._next[run], STEP_NUMBERS[-1]), 0, self._skips)
                 if run == runs[-1] or self._source_of(number) == run:
                     return self._take([(number, run)])
                 del self._next[run]  # It is superseded from here on.
             except errors.Timeout:
                 pass
-            except (errors.Closed, Missing):
+            except errors.Closed:
                 del self._next[run]
-            except errors.Corrupt:  # The listing tells whether the timeline needs what is lost.
-                found = self._take(self._store.timeline(self._name).items())
+            except (errors.Corrupt, Missing):  # The listing tells whether the timeline needs what is gone.
+                found = self._take(self._listed())
                 del self._next[run]
                 return found
         return []
 
-    def _source_of(self, number: int) -> str:
-        return str(RunHandle(self._store, self._name, source_of=number).declared["run"])
+    def open(self, run: RunHandle, number: int) -> Step | None:
+        """None if the step has been deleted, and may be passed over."""
+        try:
+            return Step(StepHandle(run, number))
+        except Missing:
+            if not self._skips and run.first_missed(number) == number:
+                run.poll(number, 0, False)  # Raises the error that a run's follower gets.
+                raise
+            return None
+
+    def _listed(self) -> list[tuple[int, str]]:
+        """With each run's first step that has been missed, so that the error comes in its turn."""
+        sources = self._store.timeline(self._name)
+        for run in [] if self._skips else self._runs:
+            with contextlib.suppress(Missing, errors.Corrupt):  # The timeline does not need that run or step.
+                if (missed := self._missed_in(self._open(run))) is not None:
+                    sources[missed] = run
+        return sorted(sources.items())
+
+    def _missed_in(self, handle: RunHandle) -> int | None:
+        run = handle.declared["run"]
+        first = min(self._after_taken.get(run, self._start), STEP_NUMBERS[-1])
+        missed = None if self._skips else handle.first_missed(first)
+        return missed if missed is not None and self._source_of(missed) in (run, None) else None
+
+    def _source_of(self, number: int) -> str | None:
+        with contextlib.suppress(Missing):
+            return str(RunHandle(self._store, self._name, source_of=number).declared["run"])
+        return None
 
     def _take(self, sources: Iterable[tuple[int, str]]) -> list[Source]:
         found = []
         for number, run in sources:
+            self._after_taken[run] = max(self._after_taken.get(run, self._start), number + 1)
             if run in self._next:
-                self._next[run] = max(self._next[run], number + 1)
+                self._next[run] = self._after_taken[run]
             if number >= self._start and (number, run) not in self._seen:
                 self._seen.add((number, run))
                 with contextlib.suppress(Missing):  # Deleted since the listing.
@@ -104,14 +138,15 @@ class Timeline(Series):
         return Step(StepHandle(RunHandle(self._store, self.name, source_of=number), number))
 
     def follow(self, start: int | None = None, timeout: float | None = None, *,
-               until_idle: bool = False) -> Iterator[Step]:
+               until_idle: bool = False, skip_deleted: bool = False) -> Iterator[Step]:
         """Yields each step from `start` on as it enters the timeline, and ends when the newest run is closed.
 
         After a restart it goes back to the new run's first step. Raises Timeout if no step comes for
-        `timeout` seconds. With `until_idle` it also ends when the newest run is idle.
+        `timeout` seconds. With `until_idle` it also ends when the newest run is idle. A deleted step is
+        an error, as in `Run.follow`.
         """
         first = STEP_NUMBERS[0] if start is None else max(step_number(start), STEP_NUMBERS[0])
-        watch = _Watch(self._store, self.name, first)
+        watch = _Watch(self._store, self.name, first, skip_deleted)
         is_idle = idle_check(self.state)
         while True:
             with time_limit(timeout):
@@ -126,12 +161,10 @@ class Timeline(Series):
             if not fresh:
                 return
             for run, number in fresh:
-                try:
-                    with time_limit(timeout):
-                        step = Step(StepHandle(run, number))
-                except Missing:  # Deleted since the listing.
-                    continue
-                yield step
+                with time_limit(timeout):
+                    step = watch.open(run, number)
+                if step is not None:
+                    yield step
 
     def __repr__(self) -> str:
         return f"<tidepool timeline of {self.name!r}>"
