@@ -19,7 +19,8 @@ def write(pool, name, numbers, run="a", kept=(), windows=False, **options):
         sim = client.open(name, run, writer=0, writers=1, **options)
         for number in numbers:
             with sim.step(number) as step:
-                step.put("x", 1.0, **{"mean_over": 2, "drop_snapshots": number not in kept} if windows else {})
+                wishes = {"mean_over": 2, "drop_snapshots": number not in kept} if windows else {}
+                step.put("x", 1.0, **wishes)
     pool.run("upkeep", name, "--run", run)
 
 
