@@ -24,7 +24,8 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Failing a compiled program that lost a block](exit-status.md)
 - [Default runs, and telling a writer that nothing will be published](telling-writers.md). **Partly superseded** by [seats-and-facts](seats-and-facts.md): judging a gap.
 - [Seats, and failing only on facts](seats-and-facts.md)
-- [Telling two launches of one name apart](two-launches-had-one-name.md)
+- [Telling two launches of one name apart](two-launches-had-one-name.md). **Superseded** by [computed-runs](computed-runs.md).
+- [A launch's run is computed, never negotiated](computed-runs.md)
 - [A uid for each run](run-uid.md)
 - [An ADIOS2 engine, through an interface that hides what an engine needs](adios2-engine.md)
 

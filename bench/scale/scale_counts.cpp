@@ -37,8 +37,7 @@ void count(const Plan& plan) {
   CountedJobs jobs(pool);
   std::vector<JobShape> shapes;
   for (uint32_t run = 0; run < plan.runs; ++run) {
-    shapes.push_back(
-        {.ranks = run == 0 ? plan.largest : plan.ranks, .start_spread = 5s, .mark_may_recur = run % 2 == 1});
+    shapes.push_back({.ranks = run == 0 ? plan.largest : plan.ranks, .start_spread = 5s});
   }
   const auto phase = [&](std::string_view name, const std::function<void()>& work) {
     const std::clock_t began = std::clock();

@@ -174,9 +174,8 @@ typedef struct tidepool_field {
 typedef struct tidepool_declaration {
   size_t struct_size;
   const char* name;
-  /* By default $TIDEPOOL_RUN, which `tidepool run` sets. Or else a name that only the ranks of this srun or
-   * mpirun share, which must have started this program directly. A process that no launcher started gets a
-   * run of its own. */
+  /* By default $TIDEPOOL_RUN. Or else a name that only the ranks of this launch share, as docs/runs.md says.
+   * A process that no launcher started gets a run of its own, unless it is under `tidepool run`. */
   const char* run;
   int64_t first_step;
   int64_t step_stride; /* (1) */

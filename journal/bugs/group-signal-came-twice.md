@@ -27,3 +27,6 @@ and the job stood still at each signal until its tracer acted. `test_so_does_one
 
 **A held-up command** could pass on a signal that all had had, if it lost half a second between its look and its clock. It now reads the clock first. That was found by reading, and no test can place the pause.
 The tests that signal each process repeat a trial in which they themselves took over half a second, whatever the job heard.
+
+**`--exec`** leaves no process between the sender and the job, so each signal arrives once (`test_with_exec_the_job_is_the_only_process_and_gets_each_signal_once`). Only a parent can change a job's status, so the check is then a second command, `tidepool check`.
+It is not the default: a user who forgot that command would lose status 120 in every job, while the doubled signal takes a sender that picks exactly two of five processes. For the default form the limit stands, by the trials above.

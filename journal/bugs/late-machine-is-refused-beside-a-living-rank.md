@@ -11,4 +11,4 @@ But a tester's rank was aborted when it closed its descriptors after `close`, an
 
 The pool cannot take a seat that is still held for life, since a killed rank's looks the same. A separate process that shows life has not been tried.
 
-`test_a_late_mpich_machine_joins_a_living_rank_that_has_closed_its_connection` is expected to fail.
+**How it ended.** The pool no longer tells launches apart: each rank [computes its run](../computed-runs.md) from a token of its job. A launch with no token is refused at once, on every machine. `test_a_late_machine_joins_a_living_rank_that_has_closed_its_connection` shows the first, and `test_a_launch_on_several_machines_that_may_look_like_an_earlier_one_is_refused` the second.

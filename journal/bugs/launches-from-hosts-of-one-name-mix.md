@@ -23,4 +23,6 @@ The tester's script now times out, since its ranks wait for the turn of one that
 The last was tried outside the library. MPICH 4.0.2 and 5.0.1 answer `get_my_kvsname` with a name that has a random number, and is the same on two machines. Under 5.0.1, asking before `MPI_Init` or after it did no harm, and nor did asking after `MPI_Finalize`.
 But a forked worker that kept asking while its rank started MPI ended the job with status 255. The library cannot know when the socket is idle, so every MPICH job would bear that risk for the sake of heads with one name.
 
-While the store is down, the elders know only the newest launch, and make no such check. `tidepool run` avoids all of it. `test_mpich_launches_whose_heads_have_one_name_share_no_step` is expected to fail.
+While the store is down, the elders know only the newest launch, and make no such check. `tidepool run` avoids all of it.
+
+**How it ended.** The pool no longer tells launches apart: each rank [computes its run](../computed-runs.md) from a token of its job. A launch with no token is refused at once, on every machine. `test_launches_that_look_alike_but_for_their_jobs_share_no_step` shows the first, and `test_a_launch_on_several_machines_that_may_look_like_an_earlier_one_is_refused` the second.

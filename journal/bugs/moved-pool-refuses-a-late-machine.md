@@ -8,4 +8,4 @@
 
 **Not fixed.** The time of day was used at first, and joined two launches when it went back. A refusal loses nothing, and a mixed step is a wrong answer.
 
-**Test.** `test_a_machine_joins_its_launch_after_the_pool_has_moved_to_other_machines` is expected to fail.
+**How it ended.** The pool no longer tells launches apart: each rank [computes its run](../computed-runs.md) from a token of its job. A launch with no token is refused at once, on every machine. `test_a_machine_joins_its_launch_after_the_others_have_gone_and_the_pool_has_crashed` shows the first, and `test_a_launch_on_several_machines_that_may_look_like_an_earlier_one_is_refused` the second.

@@ -9,3 +9,5 @@
 **Fix.** `tidepool run` has Open MPI [forward](submitted-job-joins-the-old-run-over-ssh.md) `TIDEPOOL_RUN` with the value that `mpirun` has.
 
 **Test.** `test_and_a_name_that_the_job_s_script_has_set`.
+
+**Since** runs are [computed](../computed-runs.md), nothing is forwarded. The ranks beside `mpirun` refuse a bare `TIDEPOOL_RUN`, and `tidepool run --name` gives a name to all.

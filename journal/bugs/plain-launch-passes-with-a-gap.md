@@ -18,3 +18,6 @@ But a tester's correct job got 120 too, since a worker that was forked twice out
 **Workers did not even warn,** although the manual says that a process names the block. They now do, as any rank does. A correct job's worker may so name a block that a later one sends. `test_a_rank_s_worker_names_that_block` shows it.
 
 **Test.** `test_a_plain_launch_fails_for_a_block_that_is_never_sent` is expected to fail.
+
+**A launch with no size** now takes it from `writers`, if each rank is the writer of its own number (`test_and_its_writers_stand_for_its_ranks`). Declared blocks say nothing of the number of ranks, so there the correct job is one with a further, slow rank.
+The launcher's end is the only proof in all these cases. `tidepool run` waits for it, and `tidepool check` can follow any job.

@@ -6,7 +6,7 @@
 
 **Cause.** All processes of the command get one run.
 
-**No fix keeps what `tidepool run` promises,** which is that any of its processes may send any block, in any order. Take two scripts, each of which runs one command and then another:
+**No fix kept what `tidepool run` then promised,** which was that any of its processes may send any block, in any order. Take two scripts, each of which runs one command and then another:
 
 | | First process | Second process |
 |---|---|---|
@@ -24,4 +24,23 @@ The pool and the command see the same calls, processes and statuses. The step mu
 
 A trial confirmed the order. With the second attempt's rank 1 first, the mixed step's manifest was there before its rank 0 had started, and until then the job had been the correct script, call for call.
 
-`test_a_script_that_restarts_its_solver_mixes_no_step` is expected to fail.
+## The fix
+
+That promise is now `--share`'s alone. By default [each launch has its own run](../computed-runs.md), each rank one program, and a plain process that begins after another writer has ended is refused.
+`test_a_script_that_restarts_its_solver_mixes_no_step` and `test_two_launches_of_one_job_share_no_step` pass.
+
+## What has no fix
+
+Two simulations can still have one key. The second's rank 1 then completes a step of the first's rank 0, if the first's rank 1 never opened the run and the second's rank 0 has not yet.
+In each row a correct job gives the library, `tidepool run` and the pool the same calls, variables and processes up to the moment at which the step must be published. To wait for more is to wait for a peer.
+
+| The two simulations are | The correct job |
+|---|---|
+| In one program, which restarts in place | The program connects once for each output |
+| Started in turn by each rank's script, under `tidepool run` | Rank 1's script runs a tool that fails, and then the solver. A program that dies before it loads the library leaves no trace |
+| Plain processes of one `tidepool run` that live at the same time, or on other machines, whose clocks and processes cannot be compared | They are the ranks of one simulation |
+| Launches of MPICH on several machines, in one job, with a port range of one port | They are two machines of one launch |
+
+Without `tidepool run`, the second row is refused and the third has a run for each process. With it, a second program of any rank is refused, and from then on every program that a script starts. A `tidepool run` or a name for each simulation avoids all four.
+
+`test_scripts_of_ranks_that_restart_their_solver_mix_no_step` is expected to fail.

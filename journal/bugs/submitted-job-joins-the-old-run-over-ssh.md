@@ -36,4 +36,9 @@ No other way was found to carry a variable from `mpirun`'s environment through s
 | Our own `mpirun` or `sbatch` in `PATH` | A module or a full path passes it by |
 | A rank behind ssh learns from one on `mpirun`'s machine | It would wait for a peer |
 
-**Tests.** `test_also_by_a_script` and `test_a_submitted_job_has_its_own_run_beside_a_site_s_list`. `test_also_by_a_file_that_the_script_reads` is expected to fail.
+**Tests.** `test_also_by_a_script` and `test_a_submitted_job_has_its_own_run_beside_a_site_s_list`.
+
+## How it ended
+
+Nothing is forwarded any more. A submitted launch has another id, and so [computes another run](../computed-runs.md), whatever it has inherited. `test_also_by_a_file_that_the_script_reads` passes.
+Under `--share` or `--name` the ranks beside `mpirun` see the submission and are refused, which ends the launch. Its ranks behind ssh cannot see it, and can send to the shared run until then, as that option lets any process of the command.

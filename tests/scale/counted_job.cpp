@@ -2,7 +2,6 @@
 
 #include "common/format/layout.hpp"
 #include "common/protocol/check.hpp"
-#include "common/protocol/find_run.hpp"
 #include "rank/uplink/uplink.hpp"
 
 namespace tp::testing {
@@ -80,19 +79,7 @@ Task<Result<typename Request::Reply>> CountedJob::ask(Rank& rank, Request reques
 }
 
 Task<> CountedJob::start(Rank& rank) {
-  const Duration age = pool_.scheduler.random.up_to(shape_.start_spread);
-  co_await sleep(rank.process, age);
-  FindRun search{{declaration_.id.name, "launch"}, declaration_.id.run};
-  for (;;) {
-    if (shape_.mark_may_recur) {
-      const Result<Stamp> stamp = co_await ask(rank, GetStamp());
-      const uint64_t machine = rank.number / shape_.ranks_on_a_machine;
-      search.site = {machine, machine + 1, as_ms(age + 1s), stamp.value_or(Stamp())};
-    }
-    const Result<FoundRun> found = co_await ask(rank, search);
-    if (!found || found->run) break;
-    co_await sleep(rank.process, 250ms);
-  }
+  co_await sleep(rank.process, pool_.scheduler.random.up_to(shape_.start_spread));
   Declaration by_name = declaration_;
   by_name.id = by_name.id.by_name();
   const Inbox<Result<Session::RunHandle>> opening(rank.process);

@@ -10,16 +10,15 @@ namespace tp::testing {
 struct JobShape {
   uint32_t ranks = 1;
   uint32_t ranks_on_a_machine = 128;
-  Duration start_spread{0};     // Its ranks start, and finish, at random in this time.
-  bool mark_may_recur = false;  // As under mpirun, and not under srun.
-  Duration send_gap{0};         // Between one rank's block of a step and the next rank's.
+  Duration start_spread{0};  // Its ranks start, and finish, at random in this time.
+  Duration send_gap{0};      // Between one rank's block of a step and the next rank's.
   std::string user = "user";
 };
 
 // Each call only begins its work. The pool must not run again once a job is destroyed.
 class CountedJob {
  public:
-  // Every rank finds the launch's run, opens it and takes its seat.
+  // Every rank opens the run and takes its seat.
   CountedJob(CountedPool& pool, std::string name, JobShape shape);
   CountedJob(const CountedJob&) = delete;
   CountedJob& operator=(const CountedJob&) = delete;

@@ -39,7 +39,7 @@ uint64_t for_the_runs(const Costs& costs) {
 }
 
 TEST(Counts, ARunCostsNoMoreMessagesInALargerPool) {
-  const std::vector<JobShape> shapes{{32, 8, 1s, false}, {32, 8, 1s, true}};
+  const std::vector<JobShape> shapes{{32, 8, 1s}, {32, 8, 1s}};
   const CostsOfJobs small = costs_of(16, shapes);
   const CostsOfJobs large = costs_of(160, shapes);
   for (const auto phase :

@@ -3,7 +3,6 @@
 
 #include "common/format/layout.hpp"
 #include "common/protocol/check.hpp"
-#include "common/protocol/find_run.hpp"
 #include "counted_job.hpp"
 
 namespace tp::testing {
@@ -29,7 +28,6 @@ class News : public ::testing::Test {
 
   void expect_news_without_the_store(const Address& helper) {
     const sim::Undo outage = pool.files.down.impose();
-    EXPECT_EQ(ask(helper, FindRun{{run().name, "launch"}, "run"}).value_or(FoundRun()).run, "run");
     const RunProgress progress = ask(helper, CheckRun{run(), {.last = 0}}).value_or(RunProgress());
     EXPECT_EQ(progress.state, RunProgress::State::kFinished);
     EXPECT_EQ(progress.end, 1);

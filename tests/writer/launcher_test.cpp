@@ -23,13 +23,15 @@ ProcessInfo process(const char* program, const Variables& variables, uint32_t pi
   return made;
 }
 
-Branch branch_of(const Launch& launch) {
-  return launch.starter.value_or(Starter()).branch.value_or(Branch());
+// Empty if the process has no key.
+std::string run_of(const Surroundings& surroundings) {
+  const Result<Launch> launch = choose_run(nullptr, surroundings);
+  if (launch) return launch->run;
+  return launch_key(surroundings) ? "wrapped" : "";
 }
-std::string mark_of(const Launch& launch) { return launch.starter.value_or(Starter()).mark; }
 
 std::string run_in(Variables variables, uint64_t process = 1, const std::vector<ProcessInfo>& above = {}) {
-  return find_launch(with(std::move(variables), process, above)).run;
+  return run_of(with(std::move(variables), process, above));
 }
 
 Variables operator+(Variables variables, const Variables& changes) {
@@ -38,13 +40,31 @@ Variables operator+(Variables variables, const Variables& changes) {
 }
 
 const Variables kJob{{"SLURM_JOB_ID", "77"}};
-const Variables kStep = kJob + Variables{{"SLURM_STEP_ID", "3"}, {"SLURM_STEP_NUM_TASKS", "8"}};
+const Variables kStep =
+    kJob +
+    Variables{{"SLURM_STEP_ID", "3"}, {"SLURM_STEP_NUM_TASKS", "8"}, {"SLURM_JOB_START_TIME", "1800000000"}};
 const ProcessInfo kStepDaemon{.arguments = {"slurmstepd: [77.3]"}};
+
+// What the command of a `tidepool run` inherits. It lives as long as this does.
+struct InJob {
+  explicit InJob(const Variables& outside, const Job& job = {"fresh"})
+      : texts(job_variables(job, "/notes", with(outside))) {
+    for (const auto& [name, value] : texts) variables[name] = value.c_str();
+  }
+  std::map<std::string, std::string> texts;
+  Variables variables;
+};
+
+Surroundings task_with(const Variables& variables, ProcessInfo daemon = kStepDaemon) {
+  return with(variables, 1, {process("solver", variables), std::move(daemon)});
+}
 
 TEST(Launcher, SrunNamesTheRunAfterTheJobStep) {
   const Launch launch =
-      find_launch(with(kStep + Variables{{"SLURM_RESTART_COUNT", "2"}, {"SLURM_PROCID", "5"}}));
-  EXPECT_EQ(std::tie(launch.run, launch.rank, launch.ranks), std::tuple("77.3.2", 5, 8));
+      choose_run(nullptr, task_with(kStep + Variables{{"SLURM_RESTART_COUNT", "2"}, {"SLURM_PROCID", "5"}}))
+          .value();
+  EXPECT_THAT(launch.run, MatchesRegex(R"(77\.3\.2-[0-9a-f]{12})"));
+  EXPECT_EQ(std::tie(launch.rank, launch.ranks), std::tuple(5, 8));
 }
 
 TEST(Launcher, AWorkerOfAnyPythonIsPartOfItsProgram) {
@@ -77,60 +97,75 @@ TEST(Launcher, AProcessThatWasNotLaunchedWithOthersHasItsOwnRun) {
   }
 }
 
-TEST(Launcher, TheRanksOfOneMpirunAgreeAndThoseOfAnotherDoNot) {
+TEST(Launcher, TheRanksOfOneMpirunAgreeWithOrWithoutTheBatchJobsVariables) {
   const Variables open_mpi{{"OMPI_COMM_WORLD_SIZE", "8"}, {"PMIX_NAMESPACE", "one@1"}};
   const Variables intel{{"MPI_LOCALNRANKS", "4"}, {"PMI_SIZE", "8"}};
-  for (const auto& [launcher, mark] :
-       {std::pair(open_mpi, "PMIX_NAMESPACE"), std::pair(open_mpi, "OMPI_MCA_orte_precondition_transports"),
-        std::pair(intel, "I_MPI_HYDRA_UUID")}) {
+  for (const auto& [launcher, key] :
+       {std::pair(open_mpi, "OMPI_MCA_orte_precondition_transports"), std::pair(intel, "I_MPI_HYDRA_UUID")}) {
     const std::vector above{process("solver", {}), process("mpirun", kJob)};
-    const Variables first = launcher + Variables{{mark, "first"}};
+    const Variables first = launcher + Variables{{key, "first"}};
     const std::string beside_mpirun = run_in(kJob + first, 1, above);
-    EXPECT_THAT(beside_mpirun, MatchesRegex(R"(77\.mpi[0-9a-f]{12}\.0)"));
+    EXPECT_THAT(beside_mpirun, MatchesRegex("mpi[0-9a-f]{12}"));
     EXPECT_EQ(run_in(kStep + first, 2, above), beside_mpirun);
-    const Launch through_ssh = find_launch(with(first, 3, above));
-    EXPECT_EQ(mark_of(through_ssh), mark_of(find_launch(with(kJob + first, 1, above))));
-    EXPECT_NE(mark_of(through_ssh), "");
-    EXPECT_NE(run_in(kJob + launcher + Variables{{mark, "second"}}, 1, above), beside_mpirun);
+    EXPECT_EQ(run_in(first, 3, above), beside_mpirun);
+    EXPECT_NE(run_in(kJob + launcher + Variables{{key, "second"}}, 1, above), beside_mpirun);
   }
 }
 
-TEST(Launcher, MpichRanksKnowTheirLaunchByTheirProxy) {
-  const auto under = [](const char* ranks_here, const char* port, uint64_t proxy) {
-    return find_launch(with({{"MPI_LOCALNRANKS", ranks_here}, {"PMI_SIZE", "8"}}, proxy,
-                            {{{"solver", "--control-port", "80"}, 9},
-                             {{"hydra_pmi_proxy", "--control-port", port, "--proxy-id", "0"}, proxy}}));
-  };
-  EXPECT_EQ(under("4", "head:4000", 1).run, under("4", "head:4000", 2).run);
-  EXPECT_NE(under("4", "head:4000", 1).run, under("4", "head:4002", 1).run);
-  EXPECT_NE(under("8", "head:4000", 1).run, under("8", "head:4000", 2).run);
-  EXPECT_EQ(branch_of(under("4", "head:4000", 2)).identity, 2);
-  EXPECT_FALSE(under("8", "head:4000", 2).starter);
+// A launcher whose ids may recur. Its ranks have `variables`, and descend from `starter`.
+struct Recurring {
+  Variables variables;
+  Variables of_one_machine;
+  ProcessInfo starter;
+  const char* id = "";  // The variable that has it, unless it is the starter's second argument.
+};
+
+TEST(Launcher, AnIdThatMayRecurNeedsATokenOrASingleMachine) {
+  const InJob first({});
+  const InJob second({}, {"other"});
+  for (const Recurring& launcher : std::vector<Recurring>{
+           {{{"MPI_LOCALNRANKS", "4"}, {"PMI_SIZE", "8"}},
+            {{"MPI_LOCALNRANKS", "8"}},
+            {{"hydra_pmi_proxy", "--control-port", "", "--proxy-id", "0"}}},
+           {{{"OMPI_COMM_WORLD_SIZE", "8"}},
+            {{"OMPI_COMM_WORLD_LOCAL_SIZE", "8"}},
+            process("prted", {}),
+            "PMIX_NAMESPACE"},
+           {{{"FLUX_JOB_SIZE", "8"}},
+            {{"FLUX_JOB_NNODES", "1"}},
+            {{"/usr/libexec/flux/flux-shell"}},
+            "FLUX_JOB_ID"},
+           {{{"PMI_SIZE", "8"}}, {{"PALS_LOCAL_SIZE", "8"}}, {{"/usr/sbin/palsd"}}, "PALS_APID"}}) {
+    SCOPED_TRACE(launcher.starter.arguments.front());
+    const auto run = [&](const Variables& more, const char* id, uint64_t machine) {
+      ProcessInfo starter = launcher.starter;
+      starter.identity = machine;
+      if (starter.arguments.size() > 2) starter.arguments[2] = id;
+      return run_in(launcher.variables + more + Variables{{launcher.id, id}}, machine,
+                    {{{"solver"}, 9}, starter});
+    };
+    EXPECT_EQ(run({}, "a", 1), "");
+    EXPECT_NE(run(launcher.of_one_machine, "a", 1), run(launcher.of_one_machine, "a", 2));
+    EXPECT_NE(run(first.variables, "a", 1), run(second.variables, "a", 1));
+    for (const Variables& token : {first.variables, kStep}) {
+      EXPECT_THAT(run(token, "a", 1), MatchesRegex(".*(mpi|flux|pals)[0-9a-f]{12}.*"));
+      EXPECT_EQ(run(token, "a", 1), run(token, "a", 2));
+      EXPECT_NE(run(token, "a", 1), run(token, "b", 1));
+    }
+  }
 }
 
-TEST(Launcher, OpenMpi5RanksKnowTheirDaemon) {
-  const auto under = [](const char* ranks_here, const char* server, uint64_t daemon) {
-    return find_launch(with({{"OMPI_COMM_WORLD_SIZE", "8"},
-                             {"OMPI_COMM_WORLD_LOCAL_SIZE", ranks_here},
-                             {"PMIX_NAMESPACE", "prterun-head-5@1"},
-                             {"PMIX_SERVER_URI2", server}},
-                            1, {{{"solver"}, 9}, {{"/opt/bin/prted"}, daemon}}));
-  };
-  const auto machine = [&](const char* server) { return branch_of(under("4", server, 1)).machine; };
-  EXPECT_EQ(machine("prterun-head-5@0.1;tcp4://127.0.0.1:1"),
-            machine("prterun-head-5@0.1;tcp4://127.0.0.1:2"));
-  EXPECT_NE(machine("prterun-head-5@0.1;tcp4://127.0.0.1:1"),
-            machine("prterun-head-5@0.2;tcp4://127.0.0.1:1"));
-  EXPECT_NE(under("8", "a", 1).run, under("8", "a", 2).run);
+TEST(Launcher, SlurmsImitationOfPalsIsSrun) {
+  EXPECT_EQ(run_of(task_with(kStep + Variables{{"PALS_APID", "77.3"}})), run_of(task_with(kStep)));
 }
 
 TEST(Launcher, WhereTheStepDaemonIsHiddenOtherEvidenceTellsATaskFromABatchScript) {
   const auto run = [](const char* tasks_here, const char* control_groups) {
-    const Variables variables = kStep + Variables{{"SLURM_GTIDS", tasks_here}};
-    return find_launch(with(variables, 1, {process("solver", variables)}, control_groups)).run;
+    const Variables variables = kStep + Variables{{"SLURM_GTIDS", tasks_here}, {"SLURM_TASK_PID", "50"}};
+    return run_of(with(variables, 1, {process("solver", variables, 50)}, control_groups)).substr(0, 6);
   };
   EXPECT_EQ(run("0", "0::/system.slice/slurmstepd.scope/job_77/step_3/user/task_0\n"), "77.3.0");
-  EXPECT_EQ(run("0", "5:pids:/\n4:freezer:/slurm/uid_9/job_77/step_batch\n"), "77.p000000000001.0");
+  EXPECT_EQ(run("0", "5:pids:/\n4:freezer:/slurm/uid_9/job_77/step_batch\n"), "77.p00");
   EXPECT_EQ(run("0,1", "0::/\n"), "77.3.0");
   EXPECT_EQ(run("1", "0::/\n"), "77.3.0");
   EXPECT_EQ(run("0", "0::/\n"), "");
@@ -139,13 +174,13 @@ TEST(Launcher, WhereTheStepDaemonIsHiddenOtherEvidenceTellsATaskFromABatchScript
 TEST(Launcher, TheVariablesOfAnMpirunCountOnlyIfTheJobsTaskLacksThem) {
   const Variables job = kJob + Variables{{"SLURM_TASK_PID", "50"}};
   for (const Variables& rank :
-       {Variables{{"OMPI_COMM_WORLD_SIZE", "8"}, {"PMIX_NAMESPACE", "one@1"}},
+       {Variables{{"OMPI_COMM_WORLD_SIZE", "8"}, {"OMPI_MCA_orte_precondition_transports", "a"}},
         Variables{{"MPI_LOCALNRANKS", "4"}, {"PMI_SIZE", "8"}, {"I_MPI_HYDRA_UUID", "a"}}}) {
     const ProcessInfo self = process("solver", job + rank, 51);
     EXPECT_THAT(run_in(job + rank, 1, {self, process("mpirun", job, 50)}), HasSubstr("mpi"));
     EXPECT_EQ(run_in(job + rank, 1, {self, process("sh", job + rank, 50)}), "77.p000000000001.0");
     EXPECT_EQ(run_in(job + rank, 1, {self}), "");
-    EXPECT_THAT(run_in(rank, 1, {self}), HasSubstr("mpi"));
+    EXPECT_EQ(run_in(rank, 1, {self}), "wrapped");
   }
 }
 
@@ -156,26 +191,23 @@ TEST(Launcher, ATerminalTellsAShellOfSrunFromALaunch) {
     self.terminal = terminal;
     return run_in(variables, 1, {self, process("sh", variables, pid - 1)});
   };
-  EXPECT_EQ(run(51, Terminal::kNone), "77.3.0");
-  EXPECT_EQ(run(50, Terminal::kOther), "77.3.0");
+  EXPECT_EQ(run(51, Terminal::kNone), "wrapped");
+  EXPECT_THAT(run(50, Terminal::kOther), HasSubstr("77.3.0-"));
   EXPECT_EQ(run(51, Terminal::kShellsJob), "77.p000000000001.0");
   EXPECT_EQ(run(51, Terminal::kOther), "");
 }
 
-TEST(Launcher, ThePartsOfAHeterogeneousStepAreOneLaunch) {
-  const auto mark = [](const Variables& step, const char* port) {
-    return mark_of(find_launch(with(step + Variables{{"SLURM_STEP_LAUNCHER_PORT", port}})));
-  };
-  const Variables parts = kStep + Variables{{"SLURM_HET_SIZE", "2"}};
-  EXPECT_EQ(mark(parts, "4000"), mark(parts, "4001"));
-  EXPECT_NE(mark(kStep, "4000"), mark(kStep, "4001"));
+TEST(Launcher, ThePartsOfAHeterogeneousJobNeedTidepoolRunSinceEachHasItsOwnStart) {
+  const Variables part = kStep + Variables{{"SLURM_HET_SIZE", "2"}, {"SLURM_STEP_NUM_NODES", "1"}};
+  EXPECT_EQ(run_of(task_with(part)), "");
+  const InJob job(kJob);
+  EXPECT_EQ(run_of(task_with(part + job.variables)),
+            run_of(task_with(part + job.variables + Variables{{"SLURM_JOB_START_TIME", "1"}})));
 }
 
-TEST(Launcher, JobsOfOneNumberAndPortDifferInTheirStart) {
-  const auto mark = [](const char* time) {
-    return mark_of(find_launch(with(kStep + Variables{{"SLURM_JOB_START_TIME", time}})));
-  };
-  EXPECT_NE(mark("1800000000"), mark("1800086400"));
+TEST(Launcher, JobsOfOneNumberDifferInTheirStartOrCluster) {
+  for (const char* name : {"SLURM_JOB_START_TIME", "SLURM_CLUSTER_NAME"})
+    EXPECT_NE(run_of(task_with(kStep)), run_of(task_with(kStep + Variables{{name, "1800086400"}})));
 }
 
 TEST(Launcher, ProcessesThatAreEndedTogetherAreOneJob) {
@@ -194,13 +226,12 @@ TEST(Launcher, AGivenRunComesBeforeTheVariableAndThatBeforeTheLaunch) {
 }
 
 TEST(Launcher, AJobOfTidepoolRunHasItsNameButOneThatItSubmitsDoesNot) {
-  const std::map<std::string, std::string> given = job_variables("fresh", "/notes", with(kJob));
-  Variables passed;
-  for (const auto& [name, value] : given) passed[name] = value.c_str();
-  EXPECT_EQ(choose_run(nullptr, with(kStep + passed))->run, "fresh");
-  EXPECT_EQ(choose_run(nullptr, with(passed + Variables{{"TIDEPOOL_RUN", ""}}))->run, "fresh");
+  const InJob job(kJob, {"fresh", Job::Runs::kShared});
+  const Variables& passed = job.variables;
+  EXPECT_EQ(run_in(kStep + passed), "fresh");
+  EXPECT_EQ(run_in(passed + Variables{{"TIDEPOOL_RUN", ""}}), "fresh");
   const Variables of_salloc = passed + Variables{{"SLURM_JOB_ID", "78"}};
-  EXPECT_EQ(choose_run(nullptr, with(of_salloc))->run, "fresh");
+  EXPECT_EQ(run_in(of_salloc), "fresh");
   for (const char* mark : std::array<const char*, 3>{"BATCH", "set by the job's script", nullptr}) {
     const Launch next = choose_run(nullptr, with(of_salloc + Variables{{"ENVIRONMENT", mark}})).value();
     EXPECT_EQ(std::tuple(next.run, next.has_judge), std::tuple("78.p000000000001.0", false));
@@ -208,13 +239,31 @@ TEST(Launcher, AJobOfTidepoolRunHasItsNameButOneThatItSubmitsDoesNot) {
 }
 
 TEST(Launcher, FromALoginNodeItsNameGoesToSrunButToNoBatchJob) {
-  const std::map<std::string, std::string> given = job_variables("fresh", "/notes", with({}));
-  Variables passed;
-  for (const auto& [name, value] : given) passed[name] = value.c_str();
-  EXPECT_EQ(choose_run(nullptr, with(kStep + passed))->run, "fresh");
-  for (const Variables& job :
+  const InJob job({});
+  const std::string run = run_in(kStep + job.variables);
+  EXPECT_THAT(run, MatchesRegex("fresh-srun[0-9a-f]{12}"));
+  EXPECT_EQ("fresh" + launch_in_name("fresh", run + ".2"), run);
+  for (const Variables& batch :
        {kJob + Variables{{"ENVIRONMENT", "BATCH"}}, Variables{{"PBS_JOBID", "5.head"}}})
-    EXPECT_THAT(choose_run(nullptr, with(passed + job))->run, HasSubstr("p000000000001"));
+    EXPECT_THAT(run_in(job.variables + batch), HasSubstr("p000000000001"));
+}
+
+TEST(Launcher, TheLaunchThatHasStartedTidepoolRunIsNoneOfItsJob) {
+  const InJob job(kStep);
+  EXPECT_EQ(run_in(kStep + job.variables), "fresh");
+}
+
+TEST(Launcher, JobsThatAreGivenOneNameDifferInTheirKeys) {
+  const auto key = [](uint64_t command) {
+    const auto texts = job_variables({"same", Job::Runs::kNamed}, "", with({}, command));
+    return launch_key(with({{kJobVariable, texts.at(kJobVariable).c_str()}})).value();
+  };
+  EXPECT_NE(key(1), key(2));
+}
+
+TEST(Launcher, AVariableOfAnotherFormIsNoJob) {
+  for (const char* text : {"run@batch", "@@@@", "l@1@@@@%", "ll@1@@@@fresh"})
+    EXPECT_EQ(run_in({{kJobVariable, text}}), "p000000000001");
 }
 
 TEST(Launcher, ARankThatCannotSeeItsLauncherMustNameTheRun) {

@@ -39,9 +39,13 @@ def command(pool, name, text, under=(), first=""):
     return [*under, sys.executable, "-u", "-c", first + PRELUDE + text, str(pool.file), name]
 
 
-def under_srun(rank, ranks, step=0):
-    """What srun gives a task."""
-    return dict(SLURM_JOB_ID=41, SLURM_STEP_ID=step, SLURM_STEP_NUM_TASKS=ranks, SLURM_PROCID=rank)
+def in_slurm_job(started=1800000000):
+    return dict(SLURM_JOB_ID=41, SLURM_JOB_START_TIME=started)
+
+
+def under_srun(rank, ranks, step=0, **job):
+    """What srun gives a task, from Slurm 23.02 on."""
+    return dict(in_slurm_job(**job), SLURM_STEP_ID=step, SLURM_STEP_NUM_TASKS=ranks, SLURM_PROCID=rank)
 
 
 def under_mpich(rank, ranks):
@@ -122,6 +126,7 @@ def with_one_seed(pool, helper):
 
 
 def judged_job(*commands, options=(), **variables):
-    """Runs the commands in turn, under one `tidepool run`."""
+    """Runs the commands in turn, under one `tidepool run --share`."""
     script = "\n".join(shlex.join(map(str, words)) for words in commands)
-    return run_program(*judged(["sh", "-c", script], *options), env=environment(**variables), check=False)
+    return run_program(*judged(["sh", "-c", script], "--share", *options), env=environment(**variables),
+                       check=False)

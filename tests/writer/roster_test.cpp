@@ -50,7 +50,12 @@ TEST(Roster, ASeatIsContestedByAnotherProgramButNotByAWorker) {
   const Visit rival = arrival(4, 0, 11);
   EXPECT_TRUE(roster_of({kFirst, kSecond, worker}).roll({worker}).contested.empty());
   const std::vector<Visit> idle = keep_while_idle(roster_of({kFirst, kSecond}).visits());
-  EXPECT_THAT(roster_of({idle[0], idle[1], rival}).roll({rival, kSecond}).contested, testing::ElementsAre(0));
+  EXPECT_THAT(roster_of({idle[0], idle[1], rival}).roll({rival}).contested, testing::ElementsAre(0));
+}
+
+TEST(Roster, OnceASeatIsContestedNoProgramOfAScriptGetsAnother) {
+  EXPECT_THAT(roster_of({kFirst, arrival(4, 0, 11), kSecond}).roll({kSecond}).contested,
+              testing::ElementsAre(1));
 }
 
 TEST(Roster, ACrowdOfWorkersDoesNotPushASeatOutOfAHandover) {

@@ -1,25 +1,16 @@
 """A default run takes the blocks of one launch, and of no other."""
 
-import contextlib
-import os
 import shlex
-import subprocess
-import time
 
 import pytest
 
 import tidepool
-from faults.rig.members import FAKETIME
-from faults.rig.shim import Call, Shim
-from support import cluster
-from support.build import TIDEPOOL, run_program
+from support.build import run_program
 from support.launchers import MPICH, MPICH_ON_TWO_HOSTS, OPEN_MPI
-from support.processes import free_port, kill_and_wait, wait_until
+from support.processes import free_port, wait_until
 from support.writing import published
-from writer.ranks import (PRELUDE, assert_passes, assert_quiet, command, environment, launch, run, slow_rank,
-                          through_ssh, under_mpich, under_srun, with_one_seed)
-
-OPEN = "<2>"  # The type of the request.
+from writer.ranks import (PRELUDE, assert_passes, assert_quiet, command, environment, in_slurm_job, judged,
+                          launch, run, slow_rank, through_ssh, under_mpich, under_srun)
 
 
 def test_a_job_does_not_complete_the_step_of_one_that_died(shared_pool):
@@ -29,8 +20,7 @@ def test_a_job_does_not_complete_the_step_of_one_that_died(shared_pool):
     assert [each.steps() for each in tidepool.results(shared_pool.store).runs("plain")] == [[], [0]]
 
 
-@pytest.mark.parametrize("name, launcher", [("open-mpi", OPEN_MPI), ("mpich", MPICH),
-                                            ("mpich-on-two", MPICH_ON_TWO_HOSTS)])
+@pytest.mark.parametrize("name, launcher", [("open-mpi", OPEN_MPI), ("mpich", MPICH)])
 def test_the_ranks_of_an_mpirun_share_a_run_and_the_next_gets_another(shared_pool, name, launcher):
     launch(launcher, 2, shared_pool, name, "start(2); put([0] * rank, 1, value=1); sim.flush(); os._exit(0)")
     assert_passes(launch(launcher, 2, shared_pool, name, "start(2); put([0], rank, value=2); pool.close()"))
@@ -40,7 +30,7 @@ def test_the_ranks_of_an_mpirun_share_a_run_and_the_next_gets_another(shared_poo
 
 def test_launches_on_several_machines_that_have_one_address_get_a_run_each(shared_pool):
     def mpiexec(text):
-        return launch(MPICH_ON_TWO_HOSTS, 4, shared_pool, "one port", text, MPIEXEC_PORT_RANGE=ports)
+        return launch(judged(MPICH_ON_TWO_HOSTS), 4, shared_pool, "one port", text, MPIEXEC_PORT_RANGE=ports)
 
     ports = "{0}:{0}".format(free_port())
     mpiexec("start(4); put([0] * (rank > 0), rank, value=1); sim.flush(); os._exit(0)")
@@ -67,50 +57,68 @@ def test_a_launch_fails_unless_every_machine_has_the_run_s_name(shared_pool, tmp
     assert tidepool.results(shared_pool.store).run(name, "again").steps() == [0]
 
 
-def test_a_machine_that_starts_late_joins_its_launch(shared_pool):
-    with slow_rank(shared_pool, "late", "start(2); put([0], rank); pause()", **under_mpich(0, 2)):
-        assert_quiet(run(shared_pool, "late", "start(2); put([0], rank)", **under_mpich(1, 2)))
-    assert published(shared_pool, "late", 0)
-
-
-def test_a_rank_that_cannot_tell_whose_run_it_has_met_is_refused(shared_pool):
-    run(shared_pool, "doubt", "start(2); put([0], rank); sim.flush(); os._exit(1)", **under_mpich(1, 2))
-    refused = run(shared_pool, "doubt", "start(2, open_timeout=1); put([0], rank)", **under_mpich(0, 2))
-    assert refused.returncode != 0 and "earlier launch" in refused.stderr and "TIDEPOOL_RUN" in refused.stderr
-    assert tidepool.results(shared_pool.store)["doubt"].steps() == []
-
-
 def assert_asks_for_a_name(rank, cause):
     assert rank.returncode != 0 and cause in rank.stderr and "tidepool run --" in rank.stderr, rank.stderr
 
 
-def test_so_is_one_that_two_living_launches_with_its_address_await(shared_pool):
-    staying = shared_pool, "namesakes", "start(2); put([0]); sim.flush(); pause(); os._exit(0)"
-    with slow_rank(*staying, **under_mpich(0, 2)), slow_rank(*staying, **under_mpich(0, 2)):
-        late = run(shared_pool, "namesakes", "start(2, open_timeout=12); put([0], 1)", **under_mpich(1, 2))
-    assert_asks_for_a_name(late, "both launches are running")
+def under_flux(rank, job="f1"):
+    return dict(under=["sh", "-c", f'FLUX_JOB_ID={job} FLUX_TASK_RANK={rank} "$@"; exit', "flux-shell"],
+                RANK=rank, FLUX_JOB_SIZE=2, FLUX_JOB_NNODES=2)
 
 
-def test_but_not_if_the_earlier_had_died(shared_pool):
-    run(shared_pool, "successor", "start(2); put([0]); sim.flush(); os._exit(1)", **under_mpich(0, 2))
-    with slow_rank(shared_pool, "successor", "start(2); put([0], value=2); pause()", **under_mpich(0, 2)):
-        late = "start(2, open_timeout=5); put([0], 1, value=2)"
-        assert_quiet(run(shared_pool, "successor", late, **under_mpich(1, 2)))
-    assert published(shared_pool, "successor", 0)["u"][...].tolist() == [2] * 8
+def under_pals(rank, job="a1"):
+    return dict(under=["sh", "-c", f'PALS_APID={job} PALS_RANKID={rank} "$@"; exit', "palsd"], RANK=rank,
+                PMI_SIZE=2, PALS_LOCAL_SIZE=1)
 
 
-def test_the_wait_for_a_dead_launch_leaves_open_its_time(shared_pool, tmp_path):
-    """The wait ends with the look after 11.6 s, and the request to open then takes longer than the rest."""
-    slow = Shim(tmp_path / "rule")
-    slow.set(Call.REQUEST, OPEN, delay_s=1)
-    run(shared_pool, "outwaited", "start(2); put([0]); sim.flush(); os._exit(1)", **under_mpich(0, 2))
-    with slow_rank(shared_pool, "outwaited", "start(2); put([0], value=2); pause()", **under_mpich(0, 2)):
-        late = """
-import functools
-tidepool.connect = functools.partial(tidepool.connect, uplink="private")
-start(2, open_timeout=12.2); put([0], 1, value=2)"""
-        assert_quiet(run(shared_pool, "outwaited", late, **under_mpich(1, 2), **slow.variables))
-    assert slow.has_struck() and published(shared_pool, "outwaited", 0)["u"][...].tolist() == [2] * 8
+@pytest.mark.parametrize("name, rank", [
+    ("mpich", under_mpich(0, 2)), ("old slurm", under_srun(0, 2, started="")), ("flux", under_flux(0)),
+    ("pals", under_pals(0))], ids=["mpich", "old slurm", "flux", "pals"])
+def test_a_launch_on_several_machines_that_may_look_like_an_earlier_one_is_refused(shared_pool, name, rank):
+    refused = run(shared_pool, f"alike {name}", "start(2); put([0], rank)", **rank)
+    assert_asks_for_a_name(refused, "nothing that tells their launch from an earlier one")
+    assert not (shared_pool.store / f"alike {name}").exists()
+
+
+@pytest.mark.parametrize("under", [under_flux, under_pals], ids=["flux", "pals"])
+def test_launches_of_one_batch_job_share_no_step(shared_pool, under):
+    def rank(number, launch, value):
+        text = f"start(2); put([0], rank, value={value}); sim.flush(); os._exit(0)"
+        assert_quiet(run(shared_pool, under.__name__, text, **under(number, launch), **in_slurm_job()))
+
+    for each in (0, "first", 1), (1, "second", 2), (0, "second", 2):
+        rank(*each)
+    assert published(shared_pool, under.__name__, 0)["u"][...].tolist() == [2] * 8
+
+
+@pytest.mark.parametrize("name, under", [
+    ("heads of one name", lambda rank, started: under_mpich(rank, 2) | in_slurm_job(started)),
+    ("one job number", lambda rank, started: under_srun(rank, 2, started=started))], ids=["mpich", "srun"])
+def test_launches_that_look_alike_but_for_their_jobs_share_no_step(shared_pool, name, under):
+    first = "start(2); put([0], rank, value=1); sim.flush(); pause(); os._exit(0)"
+    with slow_rank(shared_pool, name, first, **under(0, 1)):
+        for rank in 1, 0:
+            assert_passes(run(shared_pool, name, "start(2); put([0], rank, value=2)", **under(rank, 2)))
+    assert published(shared_pool, name, 0)["u"][...].tolist() == [2] * 8
+
+
+def machine(rank):
+    return under_mpich(rank, 2) | in_slurm_job()
+
+
+def test_a_late_machine_joins_a_living_rank_that_has_closed_its_connection(shared_pool):
+    with slow_rank(shared_pool, "late", "start(2); put([0]); pool.close(); pause()", **machine(0)):
+        assert_passes(run(shared_pool, "late", "start(2); put([0], 1)", **machine(1)))
+    assert published(shared_pool, "late", 0)
+
+
+def test_a_machine_joins_its_launch_after_the_others_have_gone_and_the_pool_has_crashed(make_pool):
+    pool = make_pool(3)
+    assert_passes(run(pool, "jet", "start(2); put([0], 0)", **machine(0)))
+    pool.kill()
+    pool.up()
+    assert_quiet(run(pool, "jet", "start(2); put([0], 1)", **machine(1)))
+    assert published(pool, "jet", 0)
 
 
 def after_exec(pool, name, text):
@@ -153,7 +161,7 @@ def test_simulations_of_one_name_that_one_launch_runs_in_turn_are_kept_apart(mak
     run(pool, "jet", "start(2); os._exit(1)", **under_srun(1, 2))
     meanwhile(pool)
     second = run(pool, "jet", "start(2); put([0], 1, value=2)", **under_srun(1, 2))
-    assert_asks_for_a_name(second, "another program has opened jet/41.0.0 as rank 1")
+    assert_asks_for_a_name(second, "as rank 1 of this launch")
     assert tidepool.results(pool.store)["jet"].steps() == []
 
 
@@ -242,22 +250,20 @@ else:
     assert [each.steps() for each in tidepool.results(shared_pool.store).runs(f"outlived-{name}")] == [[0]]
 
 
-def test_a_rank_that_outlives_its_launch_does_not_draw_the_next_into_its_run(shared_pool):
-    text = "start(2); put([0], 0); sim.flush(); os.kill(os.getppid(), 9); pause(); os._exit(0)"
-    under = under_mpich(0, 2)
-    with subprocess.Popen(command(shared_pool, "orphan", text, under.pop("under")), env=environment(**under),
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as proxy:
-        assert proxy.stdout.readline() == b"paused\n"
-        time.sleep(0.1)
-        second = run(shared_pool, "orphan", "start(2, open_timeout=3); put([0], 1)", **under_mpich(1, 2))
-    assert_asks_for_a_name(second, "earlier launch")
-    assert tidepool.results(shared_pool.store)["orphan"].steps() == []
-
-
 def test_a_launch_that_does_not_give_its_size_has_a_run_too(shared_pool):
     text = "start(2); put([0], int(os.environ['PMI_ID']))"
     assert_passes(launch([*MPICH_ON_TWO_HOSTS, "-pmi-port"], 2, shared_pool, "no size", text, RANK=0))
     assert tidepool.results(shared_pool.store)["no size"].steps() == [0]
+
+
+def test_and_its_writers_stand_for_its_ranks(shared_pool):
+    text = """
+rank = int(os.environ["PMI_ID"])
+sim = tidepool.connect(sys.argv[1]).open(sys.argv[2], writer=rank, writers=2)
+for number in range(1 + rank):
+    with sim.step(number) as step: step.put("t", 1)"""
+    ended = launch([*MPICH, "-pmi-port"], 2, shared_pool, "no size but writers", text, RANK=0)
+    assert ended.returncode != 0 and "has not been ended by" in ended.stderr, ended.stderr
 
 
 @pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
@@ -274,109 +280,16 @@ for step in 0, 1:
     assert tidepool.results(shared_pool.store)[method].steps() == [0, 1]
 
 
-def restart_an_hour_later(pool):
-    assert FAKETIME, "needs libfaketime"
-    pool.down()
-    pool.run("up", env=os.environ | dict(LD_PRELOAD=str(FAKETIME), FAKETIME="+1h", NO_FAKE_STAT="1",
-                                         FAKETIME_DONT_FAKE_MONOTONIC="1"))
-
-
-def test_a_launch_that_looks_like_one_of_an_hour_ago_gets_its_own_run(make_pool):
-    pool = make_pool(3)
-    run(pool, "jet", "start(2); put([0], rank, value=1); sim.flush(); os._exit(1)", **under_mpich(1, 2))
-    restart_an_hour_later(pool)
-    assert_passes(run(pool, "jet", "start(2); put([0], 0); put([0], 1)", **under_mpich(0, 2)))
-    assert [each.steps() for each in tidepool.results(pool.store).runs("jet")] == [[], [0]]
-
-
-def test_launches_that_look_alike_are_kept_apart_if_the_helpers_clocks_go_back(make_pool):
-    pool = make_pool(3)
-    restart_an_hour_later(pool)
-    run(pool, "jet", "start(2); put([0], rank, value=1); sim.flush(); os._exit(1)", **under_mpich(1, 2))
-    pool.down()
-    pool.run("up")
-    text = "start(2, open_timeout=5); put([0], rank, value=2); pool.close()"
-    assert_asks_for_a_name(run(pool, "jet", text, **under_mpich(0, 2)), "earlier launch")
-    assert tidepool.results(pool.store)["jet"].steps() == []
-
-
-def test_a_machine_joins_it_too_though_a_helper_has_restarted_since(make_pool):
-    pool = make_pool(3)
-    for helper in pool.helpers():
-        name, through = helper["id"], with_one_seed(pool, helper)
-        with slow_rank(through, name, "pause(); start(2, open_timeout=10); put([0], 1)", **under_mpich(1, 2)):
-            assert_passes(run(through, name, "start(2); put([0], 0)", **under_mpich(0, 2)))
-            kill_and_wait([pool.helper_pids()[name]])
-            pool.scale(3)
-        assert published(pool, name, 0)
-
-
-@contextlib.contextmanager
-def between_two_machines(pool):
-    with slow_rank(pool, "jet", "pause(); start(2, open_timeout=10); put([0], 1)", **under_mpich(1, 2)):
-        assert_passes(run(pool, "jet", "start(2); put([0], 0)", **under_mpich(0, 2)))
-        yield
-    assert published(pool, "jet", 0)
-
-
-def test_or_though_the_whole_pool_has(make_pool):
-    pool = make_pool(3)
-    with between_two_machines(pool):
-        pool.down()
-        pool.up()
-
-
-@pytest.fixture
-def on_new_machines(tmp_path, monkeypatch):
-    """A cluster whose helpers each start with a monotonic clock of their own."""
-    if reason := run_program("unshare", "--time", "true", check=False).stderr:
-        pytest.skip(reason)
-    with contextlib.closing(cluster.Cluster(tmp_path / "site")) as pool:
-        shifted = tmp_path / "shifted"
-        shifted.write_text(f'#!/bin/sh\nexec unshare --time --monotonic $$ {TIDEPOOL} "$@"\n')
-        shifted.chmod(0o755)
-        monkeypatch.setattr(cluster, "TIDEPOOL", shifted)
-        pool.start("s1", "s2", "s3")
-        yield pool
-
-
-def test_or_though_every_helper_has_been_replaced(on_new_machines):
-    pool = on_new_machines
-    with between_two_machines(pool):
-        for name in "s1", "s2", "s3":
-            pool.drain(name)
-            pool.start(name)
-
-
-def test_but_not_a_machine_that_started_after_the_launch_had_died(on_new_machines):
-    pool = on_new_machines
-    run(pool, "jet", "start(2); put([0], rank); sim.flush(); os._exit(1)", **under_mpich(1, 2))
-    for name in "s1", "s2", "s3":
-        pool.drain(name)
-        pool.start(name)
-    refused = run(pool, "jet", "start(2, open_timeout=3); put([0], rank)", **under_mpich(0, 2))
-    assert_asks_for_a_name(refused, "earlier launch")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no clock has lasted through the stop")
-def test_a_machine_joins_its_launch_after_the_pool_has_moved_to_other_machines(on_new_machines):
-    pool = on_new_machines
-    with between_two_machines(pool):
-        pool.kill()
-        pool.start("s1", "s2", "s3")
-
-
-def test_a_machine_joins_a_launch_whose_other_ranks_have_gone_since_it_started(shared_pool):
-    with slow_rank(shared_pool, "gone", "pause(); start(2); put([0], rank)", **under_mpich(1, 2)):
-        assert_passes(run(shared_pool, "gone", "start(2); put([0], rank)", **under_mpich(0, 2)))
-    assert published(shared_pool, "gone", 0)
-
-
 def test_programs_in_one_batch_job_have_runs_of_their_own(shared_pool):
     def run_of(**variables):
         return run(shared_pool, "batch", "start(); print(sim.run)", **variables).stdout.strip()
 
-    assert run_of(**under_srun(0, 2, step=3)) == run_of(**under_srun(1, 2, step=3)) == "41.3.0"
+    of_step = run_of(**under_srun(0, 2, step=3))
+    assert of_step == run_of(**under_srun(1, 2, step=3))
+    assert tidepool.results(shared_pool.store).run("batch", "41.3.0").run == of_step
+    run_of(**under_srun(0, 2, step=3, started=1))
+    with pytest.raises(Exception, match="2 runs of 'batch' begin with"):
+        tidepool.results(shared_pool.store).run("batch", "41.3.0")
     assert run_of(SLURM_JOB_ID=41, RANK=0) != run_of(SLURM_JOB_ID=41, RANK=0)
 
 

@@ -78,7 +78,8 @@ for _ in 0, 1: start(2, open_timeout=10); put([0], 1); sim.finish(0); pool.close
         meanwhile(pool)
     for text, cause in [("put([0], value=2); pool.close()", "Conflict"), ("put([1]); pool.close()", "Closed"),
                         ("sim.finish(1)", "finished with step 0")]:
-        assert_told(run(pool, "jet", f"start(2, run='41.0.0'); {text}"), cause)
+        name = tidepool.results(pool.store)["jet"].run
+        assert_told(run(pool, "jet", f"start(2, run={name!r}); {text}"), cause)
     assert_finished(pool, "jet", [0])
 
 

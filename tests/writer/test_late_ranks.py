@@ -2,20 +2,16 @@
 
 import contextlib
 
-import pytest
-
 from support.writing import published
 from writer.ranks import slow_rank, store_away, under_srun, with_one_seed
 
 
-@pytest.mark.parametrize("restarts", [0, 1])
-def test_late_ranks_join_through_any_helper_while_the_store_is_down(make_pool, restarts):
+def test_late_ranks_join_through_any_helper_while_the_store_is_down(make_pool):
     pool = make_pool(4)
     text = "start(5, open_timeout=10); put([0], rank); sim.flush()"
 
     def rank(number, where, text):
-        return slow_rank(where, "jet", f"{text}; os._exit(0)", SLURM_RESTART_COUNT=restarts,
-                         **under_srun(number, 5))
+        return slow_rank(where, "jet", f"{text}; os._exit(0)", **under_srun(number, 5))
 
     with contextlib.ExitStack() as outer, contextlib.ExitStack() as late_ranks:
         for number, helper in enumerate(pool.helpers(), 1):

@@ -14,7 +14,7 @@ import pytest
 import tidepool
 from open_bugs.expecting import expect, open_bug
 from support.build import TIDEPOOL, run_program
-from support.launchers import MPICH, OPEN_MPI
+from support.launchers import MPICH, MPICH_ON_TWO_HOSTS, OPEN_MPI
 from support.processes import wait_until
 from writer.ranks import (assert_quiet, assert_told, command, environment, judged, launch, run, slow_rank,
                           through_ssh)
@@ -39,14 +39,93 @@ def test_ranks_may_start_a_program_for_each_output_and_each_job_has_its_own_run(
                      "time.sleep(0.5); rank or (start(2), put([1], 0))",
                      "start(2); rank or put([2], 0); sim.finish(2)")
     for _ in 0, 1:
-        assert_quiet(job(*judged(launcher), "-n", 2, *outputs, TIDEPOOL_RUN="stale"))
+        assert_quiet(job(*judged(launcher, "--share"), "-n", 2, *outputs, TIDEPOOL_RUN="stale"))
     assert steps(shared_pool, name) == [[0, 1, 2]] * 2
 
 
-def test_plain_processes_share_its_run_in_any_order(shared_pool):
-    assert_quiet(job(*judged(), *script(shared_pool, "plain", "start(); put([1, 2, 3])", "start(); put([0])"),
-                     RANK=0))
+@pytest.mark.parametrize("name, launcher", [("open-mpi", OPEN_MPI), ("mpich", MPICH)])
+def test_without_share_a_rank_s_second_program_is_refused(shared_pool, name, launcher):
+    outputs = script(shared_pool, f"two {name}", "start(2); put([0], rank)", "start(2); put([1], rank)")
+    assert_told(job(*judged(launcher), "-n", 2, *outputs), "another program has opened .* --share")
+
+
+def test_a_wrapper_may_start_the_ranks(shared_pool):
+    ranks = command(shared_pool, "timed", "start(2); put([0], rank)", ["timeout", "60"])
+    assert_quiet(job(*judged(MPICH), "-n", 2, *ranks))
+    assert steps(shared_pool, "timed") == [[0]]
+
+
+def test_plain_processes_share_its_run_in_any_order_if_it_is_told_so(shared_pool):
+    programs = script(shared_pool, "plain", "start(); put([1, 2, 3])", "start(); put([0])")
+    assert_quiet(job(*judged(programs, "--share"), RANK=0))
     assert steps(shared_pool, "plain") == [[0, 1, 2, 3]]
+
+
+def plain_rank(pool, name, rank, text):
+    return shlex.join(command(pool, name, text, ["env", f"RANK={rank}"]))
+
+
+def test_plain_processes_that_are_started_together_share_its_run(shared_pool):
+    """One has ended before the other opens the run."""
+    ranks = (plain_rank(shared_pool, "together", rank, "time.sleep(2 * rank); start(2); put([0], rank)")
+             for rank in (0, 1))
+    assert_quiet(job(*judged(), "sh", "-c", " & ".join(ranks) + "; wait"))
+    assert steps(shared_pool, "together") == [[0]]
+
+
+def test_so_do_a_plain_program_s_workers_in_turn(shared_pool):
+    assert_quiet(run(shared_pool, "in turn", IN_WORKERS.replace("start(2)", "start()"), judged(), RANK=0))
+    assert steps(shared_pool, "in turn") == [[0, 1]]
+
+
+@pytest.mark.parametrize("options", [[], ["--exec"]], ids=["judged", "exec"])
+@pytest.mark.parametrize("ending", ["pass", "sim.flush(); os.kill(os.getpid(), 9)"], ids=["exit", "kill"])
+def test_a_script_that_restarts_its_solver_mixes_no_step(shared_pool, options, ending):
+    name = f"restarted {len(options)} {len(ending)}"
+    ranks = (plain_rank(shared_pool, name, rank, f"start(2); put([0], rank, value={attempt}); {ending}")
+             for attempt, rank in [(1, 0), (2, 1)])
+    ended = job(*judged(["sh", "-c", "; ".join(ranks)], *options))
+    assert_told(ended, "ended before this one began.*tidepool run --share")
+    assert steps(shared_pool, name) == [[]]
+
+
+def launches(pool, name, launcher, *texts):
+    return ["sh", "-c", "\n".join(shlex.join(map(str, [*launcher, "-n", 2, *command(pool, name, text)]))
+                                  for text in texts)]
+
+
+@pytest.mark.parametrize("name, launcher", [("open-mpi", OPEN_MPI), ("mpich", MPICH_ON_TWO_HOSTS)])
+def test_two_launches_of_one_job_share_no_step(shared_pool, name, launcher):
+    texts = (f"rank == {rank} and (start(2), put([0], rank, value={rank}))" for rank in (0, 1))
+    assert job(*judged(launches(shared_pool, f"halves {name}", launcher, *texts))).returncode == 120
+    assert steps(shared_pool, f"halves {name}") == [[], []]
+
+
+ONE_STEP = """
+sim = tidepool.connect(sys.argv[1]).open(sys.argv[2], writer=rank, writers=2)
+with sim.step({0}) as step: step.put("t", {0})
+"""
+
+
+def test_a_launch_for_each_output_does_not_split_the_run_in_silence(shared_pool):
+    outputs = launches(shared_pool, "outputs", MPICH, ONE_STEP.format(0), ONE_STEP.format(1))
+    split = job(*judged(outputs))
+    assert split.returncode == 120 and "2 launches" in split.stderr and "--share" in split.stderr
+    assert_quiet(job(*judged(outputs, "--share")))
+    assert steps(shared_pool, "outputs") == [[0], [1], [0, 1]]
+
+
+def test_launches_that_finish_their_runs_are_separate_simulations(shared_pool):
+    case = ONE_STEP.format(0) + "sim.finish(0)"
+    assert_quiet(job(*judged(launches(shared_pool, "cases", MPICH, case, case))))
+    assert steps(shared_pool, "cases") == [[0], [0]]
+
+
+def test_the_job_s_script_finds_the_run_by_the_variable(shared_pool):
+    writing = launches(shared_pool, "found", MPICH, ONE_STEP.format(0))[-1]
+    reading = command(shared_pool, "found", f"""
+print(tidepool.results("{shared_pool.store}").run("found", os.environ["TIDEPOOL_RUN"]).steps())""")
+    assert job(*judged(), "sh", "-c", f"{writing}; RANK=0 {shlex.join(reading)}").stdout == "[0]\n"
 
 
 def test_open_mpi_passes_the_name_to_other_machines(shared_pool, tmp_path):
@@ -54,11 +133,23 @@ def test_open_mpi_passes_the_name_to_other_machines(shared_pool, tmp_path):
     assert steps(shared_pool, "ssh") == [[0]]
 
 
-def test_and_a_name_that_the_job_s_script_has_set(shared_pool, tmp_path):
+def test_and_a_name_that_the_user_has_chosen(shared_pool, tmp_path):
+    name = 'case 1; $(exit) "@'
+    assert_quiet(launch(judged(through_ssh(tmp_path), "--name", name), 2, shared_pool, "case",
+                        "start(2); put([0], rank)"))
+    [its_run] = tidepool.results(shared_pool.store).runs("case")
+    assert (its_run.run, its_run.steps()) == (name, [0])
+
+
+def test_a_name_that_the_job_s_script_has_set_does_not_split_a_launch_in_silence(shared_pool, tmp_path):
     launcher = judged(["env", "TIDEPOOL_RUN=case-1", *through_ssh(tmp_path)])
-    assert launch(launcher, 2, shared_pool, "case", "start(2); put([0], rank)").returncode == 0
-    assert [(each.run, each.steps()) for each in tidepool.results(shared_pool.store).runs("case")] == [
-        ("case-1", [0])]
+    assert_told(launch(launcher, 2, shared_pool, "set", "start(2); put([0], rank)"), "mpirun -x TIDEPOOL_RUN")
+
+
+@pytest.mark.parametrize("name", ["", "x" * 81])
+def test_a_bad_name_is_refused_before_the_job_starts(tmp_path, name):
+    refused = job(*judged([], "--name", name), "touch", tmp_path / "started")
+    assert refused.returncode != 0 and not (tmp_path / "started").exists()
 
 
 @pytest.mark.parametrize("name, before, after", [
@@ -71,6 +162,11 @@ def test_but_not_in_a_job_that_the_command_has_submitted(shared_pool, tmp_path, 
     assert launch(launcher, 2, shared_pool, name, "start(2); put([0], rank)", **before).returncode == 0
     [its_run] = tidepool.results(shared_pool.store).runs(name)
     assert "mpi" in its_run.run and its_run.steps() == [0]
+
+
+def test_a_submitted_launch_that_inherits_a_shared_run_is_refused(shared_pool, tmp_path):
+    launcher = judged(["env", "ENVIRONMENT=BATCH", "PBS_JOBID=2", *through_ssh(tmp_path)], "--share")
+    assert_told(launch(launcher, 2, shared_pool, "heir", "start(2); put([0], rank)"), "inherited the shared")
 
 
 def test_a_job_runs_if_tmpdir_does_not_exist(shared_pool, tmp_path):
@@ -313,15 +409,6 @@ def test_a_signal_that_has_left_the_command_out_does_not_cancel_a_later_one():
         running.send_signal(signal.SIGUSR2)
 
 
-def test_an_interrupt_before_the_job_starts_ends_the_command(tmp_path):
-    slow = tmp_path / "ompi_info"
-    slow.write_text('#!/bin/sh\nkill -INT "$COMMAND"\n')
-    slow.chmod(0o755)
-    ended = job("env", "--default-signal=INT", "sh", "-c", 'COMMAND=$$ exec "$@"', "sh", *judged(), "echo",
-                "started", PATH=f"{tmp_path}:{os.defpath}")
-    assert (ended.returncode, ended.stdout) == (-signal.SIGINT, "")
-
-
 def test_a_search_for_the_job_s_words_does_not_find_the_command_too():
     with subprocess.Popen([*judged(), "sh", "-c", "echo; read solver"], stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE) as running:
@@ -339,6 +426,17 @@ def test_so_does_one_for_only_the_command_and_the_job():
         assert running.stdout.readline() == "SIGUSR1\n"
         running.send_signal(signal.SIGCONT)
         expect(heard_to_the_end(running) == "", "it came twice")
+
+
+def test_with_exec_the_job_is_the_only_process_and_gets_each_signal_once():
+    with subprocess.Popen([*judged([], "--exec"), sys.executable, "-c", LISTENER], stdout=subprocess.PIPE,
+                          text=True, start_new_session=True) as running:
+        running.stdout.readline()
+        assert Path(f"/proc/{running.pid}/task/{running.pid}/children").read_text() == ""
+        for send in os.kill, os.killpg:
+            send(running.pid, signal.SIGUSR1)
+            assert running.stdout.readline() == "SIGUSR1\n"
+        assert heard_to_the_end(running) == ""
 
 
 def test_signals_in_quick_succession_all_arrive():
@@ -367,18 +465,10 @@ def test_also_by_a_script(tmp_path, option):
     assert job(*judged(), "sh", tmp_path / "job").stdout == "1\n"
 
 
-def test_another_program_s_option_is_not_taken_for_a_tune_file(tmp_path):
-    (tmp_path / "grid.in").write_text("cells 8")
-    (tmp_path / "job").write_text(f""": mesher --tune none
-{shlex.join(map(str, through_ssh(tmp_path)))} -n 2 sh -c 'printenv TIDEPOOL_RUN' --tune {tmp_path}/grid.in""")
-    assert len(job(*judged(), "sh", tmp_path / "job").stdout.split()) == 2
-
-
-@open_bug("Open MPI 4 takes only one list")
 def test_also_by_a_file_that_the_script_reads(tmp_path):
     (tmp_path / "job.site").write_text("export OMPI_MCA_mca_base_env_list=A=1")
     (tmp_path / "job").write_text(f'. "$0.site"; {shlex.join(OPEN_MPI)} -n 1 printenv A')
-    expect(job(*judged(), "sh", tmp_path / "job").stdout == "1\n", "mpirun has failed")
+    assert job(*judged(), "sh", tmp_path / "job").stdout == "1\n"
 
 
 @pytest.mark.parametrize("place", ["file", "variable"])

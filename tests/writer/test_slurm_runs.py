@@ -24,6 +24,10 @@ with tidepool.connect(os.environ["POOL"], open_timeout=60) as pool:
         sim.flush()
         os._exit(0)
 """
+# Debian 12 has Slurm 22.05, which does not give a task its job's start. OLD_SLURM leaves it so.
+AS_FROM_23_02 = """if [ "$OLD_SLURM" ]; then unset SLURM_JOB_START_TIME; elif [ "$SLURM_JOB_ID" ]; then
+    export SLURM_JOB_START_TIME=$(SLURM_TIME_FORMAT=%s squeue -h -j "$SLURM_JOB_ID" -o %S | head -1)
+fi"""
 RANKS_IN = {"alone": "", "task": "SLURM_PROCID", "mpich": "PMI_RANK", "ompi": "OMPI_COMM_WORLD_RANK"}
 OPEN_MPI_UNDER_SLURM = shlex.join(OPEN_MPI).replace("plm isolated", "plm slurm")
 LAUNCHES = {  # Of four ranks on two nodes.
@@ -41,7 +45,8 @@ class Site:
         slurm.run("tidepool", "up", pool.dir, "--helpers", 3)
         (slurm.folder / "program.py").write_text(PROGRAM)
         for name, variable in RANKS_IN.items():
-            self.script(name, f'POOL={pool.dir} RANK_IN={variable} exec {sys.executable} program.py "$@"')
+            self.script(name, f"""{AS_FROM_23_02}
+POOL={pool.dir} RANK_IN={variable} exec {sys.executable} program.py "$@\"""")
 
     def script(self, name, text):
         (self.slurm.folder / name).write_text(f"#!/bin/bash -e\n{text}\n")
@@ -84,9 +89,26 @@ def test_launches_in_a_batch_job(site, launcher):
     assert site.values(f"batch-{launcher}") == APART
 
 
+@pytest.mark.parametrize("launcher", ["srun", "mpich"])
+def test_before_23_02_a_launch_on_several_nodes_needs_tidepool_run(site, launcher):
+    name, launch = f"old-{launcher}", f"env OLD_SLURM=1 {LAUNCHES[launcher]}"
+    refused = site.slurm.shell(f"salloc -N2 -n4 {launch} {name} 4 1", check=False)
+    assert refused.returncode != 0 and "tidepool run --" in refused.stderr
+    assert not (site.pool.store / name).exists()
+    site.script("job", twice(launch, name))
+    site.submit("sbatch -N2 -n4 --wrap 'tidepool run -- ./job'")
+    assert site.values(name) == APART
+
+
+def test_but_not_one_on_a_single_node(site):
+    site.script("job", twice("env OLD_SLURM=1 srun -N1 -n4 ./task", "old-single"))
+    site.submit("sbatch -N1 -n4 job")
+    assert site.values("old-single") == APART
+
+
 def test_srun_names_the_run_after_its_job_and_step(site):
     job = site.slurm.shell("salloc -N2 -n4 sh -c 'srun true && srun ./task named 4 1 && echo $SLURM_JOB_ID'")
-    assert [run.run for run in site.runs("named")] == [f"{job.stdout.strip()}.1.0"]
+    assert [run.run.split("-")[0] for run in site.runs("named")] == [f"{job.stdout.strip()}.1.0"]
 
 
 def test_the_tasks_of_an_array_have_a_run_each(site):
@@ -164,7 +186,7 @@ def test_batch_jobs_that_tidepool_run_submits_from_a_login_node_do_not_share_its
 def test_in_a_batch_job_its_run_goes_to_salloc_but_not_to_sbatch(site):
     site.script("both", "for n in 0 1; do srun -n1 -N1 env SLURM_PROCID=$n ./task nested 2 1; done")
     site.script("next", "srun -n2 ./task nested 2 2")
-    site.script("driver", "tidepool run -- sh -ec 'salloc -N2 -n2 ./both; sbatch -n2 next'")
+    site.script("driver", "tidepool run --share -- sh -ec 'salloc -N2 -n2 ./both; sbatch -n2 next'")
     site.submit("sbatch driver")
     assert site.values("nested") == [[1, 1], [2, 2]]
 
@@ -183,4 +205,4 @@ def test_two_clusters_that_give_out_one_job_number(make_pool):
             site.submit(f"{LAUNCHES['srun']} jet 4 {arguments}")
             slurm.run("tidepool", "down", pool.dir)
     assert site.values("jet") == APART
-    assert [run.run for run in site.runs("jet")] == ["1.0.0", "1.0.0-2"]
+    assert [run.run.split("-")[0] for run in site.runs("jet")] == ["1.0.0"] * 2

@@ -168,9 +168,8 @@ class Pool:
         With `expire_after`, in seconds, or `keep_last`, the pool deletes each step that was published so long
         ago and is not among the run's last so many.
 
-        The run defaults to $TIDEPOOL_RUN, which `tidepool run` sets. Or else it is one that only the ranks of
-        this srun or mpirun share, which must have started this program directly. A process that no launcher
-        started gets a run of its own.
+        The run defaults to $TIDEPOOL_RUN. Or else it is one that only the ranks of this launch share. A
+        process that no launcher started gets a run of its own, unless it is under `tidepool run`.
         """
         fields = fields or {}
         declaration = c_declaration(name, run, first_step, step_stride, fields, attributes, writer, writers)

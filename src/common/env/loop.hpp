@@ -22,10 +22,8 @@ class Loop {
   using TimerId = uint64_t;  // Never 0.
   virtual ~Loop() = default;
 
-  // Monotonic, and comparable only within this node, or between nodes with one stopwatch.
+  // Monotonic, and comparable only within this node.
   virtual Instant now() = 0;
-  // Names the clock that now() reads. 0 if that is not known.
-  virtual uint64_t stopwatch() { return 0; }
   // For labels only: it may jump.
   virtual int64_t unix_ms() = 0;
   virtual uint64_t random() = 0;

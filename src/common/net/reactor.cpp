@@ -1,8 +1,5 @@
 #include "common/net/reactor.hpp"
 
-#include <fstream>
-
-#include "common/base/digest.hpp"
 #include "common/net/local_socket.hpp"
 #include "common/net/resolver.hpp"
 #include "common/net/tcp_network.hpp"
@@ -41,16 +38,6 @@ Reactor::~Reactor() {
     std::exchange(posted_, {});
     if (!timers_.empty()) timers_.remove_first();
   }
-}
-
-// Linux has one for each boot, which a time namespace may shift.
-uint64_t Reactor::stopwatch() {
-  std::string boot;
-  std::string shifts;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  std::ifstream offsets("/proc/self/timens_offsets");
-  std::getline(offsets, shifts, '\0');
-  return boot.empty() ? 0 : checksum(bytes_of(boot + shifts));
 }
 
 int64_t Reactor::unix_ms() { return to_ms(std::chrono::system_clock::now().time_since_epoch()); }

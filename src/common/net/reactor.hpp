@@ -29,7 +29,6 @@ class Reactor final : public EventLoop {
   ~Reactor() override;
 
   Instant now() override { return std::chrono::steady_clock::now(); }
-  uint64_t stopwatch() override;
   int64_t unix_ms() override;
   uint64_t random() override { return random_(); }
   void post(Work work) override;

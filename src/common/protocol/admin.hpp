@@ -72,7 +72,7 @@ struct ListLeftRuns {
   static constexpr uint16_t kType = 75;
   using Reply = LeftRuns;
   std::string name;
-  std::string run;  // In place of `name`: every simulation's run of this name.
+  std::string run;  // In place of `name`: every simulation's runs whose names begin so.
   MSGPACK_DEFINE(name, run)
 };
 

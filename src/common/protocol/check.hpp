@@ -64,7 +64,7 @@ class SlotSet {
 struct Roll {
   uint64_t present = 0;          // Processes that have the run open.
   bool is_over = false;          // None has, and every seat is done.
-  std::set<uint32_t> contested;  // The seats of those who ask, if another program has asked for them too.
+  std::set<uint32_t> contested;  // The seats of those who ask, if they may be of a second program.
   uint64_t visits = 0;  // Up to the latest of each writer. A member that has missed one counts fewer.
   uint64_t held = 0;    // Seats that are taken, and not done.
   MSGPACK_DEFINE(present, is_over, contested, visits, held)

@@ -22,7 +22,12 @@ Result<Writer::Seated> open_run(Writer& writer, const tidepool_declaration* give
   Result<Declaration> declaration = convert(given);
   if (!declaration) return fail(declaration.error());
   return choose_run(given->run, {})
-      .and_then([&](Launch launch) { return writer.open(std::move(*declaration), std::move(launch)); })
+      .and_then([&](Launch launch) {
+        // A launch that does not give its size has a rank for each writer.
+        if (launch.seat && launch.ranks == 0 && launch.rank == given->writer)
+          launch.seat->count = declaration->writers;
+        return writer.open(std::move(*declaration), std::move(launch));
+      })
       .and_then([&](Writer::Run* run) {
         return run->declaration.writers == 0 ? Writer::Seated{run} : writer.take_seat(*run, given->writer);
       });

@@ -120,15 +120,13 @@ tidepool_status tidepool_engine_last_run(tidepool_pool* pool, const char* name, 
   });
 }
 
-tidepool_status tidepool_engine_default_run(tidepool_pool* pool, const char* name, const char** run) {
-  return tp::capi::with_writer(pool, [&](tp::Writer& writer) {
-    return tp::choose_run(nullptr, {})
-        .and_then([&](const tp::Launch& launch) { return writer.name_run(name, launch); })
-        .map([&](tp::NamedRun chosen) {
-          thread_local std::string kept;
-          kept = std::move(chosen.run);
-          *run = kept.c_str();
-        });
+tidepool_status tidepool_engine_default_run(tidepool_pool* pool, const char* /*name*/, const char** run) {
+  return tp::capi::with_writer(pool, [&](tp::Writer& /*writer*/) {
+    return tp::choose_run(nullptr, {}).map([&](tp::Launch chosen) {
+      thread_local std::string kept;
+      kept = std::move(chosen.run);
+      *run = kept.c_str();
+    });
   });
 }
 

@@ -7,7 +7,6 @@
 #include "helper/core/commit_desk.hpp"
 #include "helper/core/front_desk.hpp"
 #include "helper/core/health_desk.hpp"
-#include "helper/core/launch_desk.hpp"
 #include "helper/core/membership.hpp"
 #include "helper/core/operator_desk.hpp"
 #include "helper/core/service_check.hpp"
@@ -48,7 +47,6 @@ class Helper::Parts {
         operator_desk_(node_, members_, keeper_, env.store),
         service_check_(node_, env.kv),
         writers_desk_(node_, members_, elders_, looks_, opener_),
-        launch_desk_(node_, elders_),
         feed_(node_, env.kv, config.feed),
         membership_(node_, env.kv, proof_, config.failures, config.pid, std::move(config.dir),
                     config.staging_bytes) {
@@ -213,7 +211,6 @@ class Helper::Parts {
   HealthDesk health_desk_{node_, clocks_};
   Accountant accountant_{node_};
   WritersDesk writers_desk_;
-  LaunchDesk launch_desk_;
   Feed feed_;
   Membership membership_;
   std::optional<Error> refusal_;

@@ -120,11 +120,19 @@ Task<Result<LeftRuns>> list_runs_named(Node& node, std::string run, Principal wh
   const auto read = [&](size_t index) -> Task<> {
     if (!left) co_return;
     const std::string& name = simulations[index];
-    const auto reading = node.in_store(Lane::kControl, read_candidate, node.pool, name, run, false);
-    const std::optional<Result<RunSummary>> answer = co_await reading.within(kStoreTime);
-    const Result<RunSummary> found = answer.value_or(silent_store());
-    if (left && found && check_owner(name, found->owner, who)) left->runs.push_back(*found);
-    if (!found && found.error().code >= Code::kUnavailable) left = fail(found.error());
+    const auto listing = node.in_store(Lane::kControl, list_candidates, name, who);
+    const std::optional<Result<Notes>> listed = co_await listing.within(kStoreTime);
+    const Result<Notes> runs = listed.value_or(silent_store());
+    if (!runs && runs.error().code >= Code::kUnavailable) left = fail(runs.error());
+    if (!runs) co_return;
+    for (const std::string& candidate : runs->present) {
+      if (!left || !candidate.starts_with(run)) continue;
+      const auto reading = node.in_store(Lane::kControl, read_candidate, node.pool, name, candidate, false);
+      const std::optional<Result<RunSummary>> answer = co_await reading.within(kStoreTime);
+      const Result<RunSummary> found = answer.value_or(silent_store());
+      if (left && found && check_owner(name, found->owner, who)) left->runs.push_back(*found);
+      if (!found && found.error().code >= Code::kUnavailable) left = fail(found.error());
+    }
   };
   co_await side_by_side(node.loop, simulations.size(), kReadsAtOnce, read);
   co_return left;

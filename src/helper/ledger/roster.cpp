@@ -51,7 +51,9 @@ bool Roster::note(Visit visit) {
   count(visit, 1);
   if (visit.seat) {
     seats_ = std::max(seats_, visit.seat->count);
-    claims_[visit.seat->number].insert(visit.seat->holder);
+    std::set<uint64_t>& holders = claims_[visit.seat->number];
+    holders.insert(visit.seat->holder);
+    is_contested_ |= holders.size() > 1;
     if (visit.seat->forerunners) note_forerunners(visit.seat->number, *visit.seat->forerunners);
   }
   return is_news;
@@ -66,7 +68,8 @@ Roll Roster::roll(const std::vector<Visit>& visitors) const {
     if (!visit.seat) continue;
     const auto claims = claims_.find(visit.seat->number);
     const bool has_rival = claims != claims_.end() && claims->second != std::set{visit.seat->holder};
-    if (has_rival || forerunners_.size() > 1) roll.contested.insert(visit.seat->number);
+    const bool may_be_second = is_contested_ && !visit.seat->forerunners;
+    if (has_rival || may_be_second || forerunners_.size() > 1) roll.contested.insert(visit.seat->number);
   }
   return roll;
 }

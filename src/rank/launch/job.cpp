@@ -3,25 +3,23 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdio>
 #include <fstream>
 #include <iterator>
+#include <sstream>
 
 #include "common/base/digest.hpp"
-#include "rank/launch/open_mpi.hpp"
+#include "common/format/layout.hpp"
 
 namespace tp {
 namespace {
 
-// RUN@BATCH. Open MPI passes a variable to other machines unasked only if its name begins so.
-constexpr const char* kJobVariable = "OMPI_MCA_tidepool_job";
 constexpr const char* kNotesVariable = "TIDEPOOL_JOB_NOTES";
 
 // Slurm, PBS and Grid Engine set it to "BATCH" in each job that is submitted, but not in one that srun or
 // salloc makes. `tidepool run` clears that, so that it shows a submission since.
 constexpr const char* kBatchVariable = "ENVIRONMENT";
-// LSF sets it in each job. Unlike the job's id, it misleads no launcher if it is there but empty.
-constexpr const char* kQueueVariable = "LSB_QUEUE";
 
 // Empty outside a batch job.
 std::string batch_job(const Surroundings& surroundings) {
@@ -35,7 +33,6 @@ std::string batch_job(const Surroundings& surroundings) {
 bool is_submitted(const std::string& commands_batch, const Surroundings& surroundings) {
   const std::string own_batch = batch_job(surroundings);
   if (!own_batch.empty() && own_batch == commands_batch) return false;
-  if (commands_batch.empty() && surroundings.has_any({kQueueVariable})) return true;
   const std::string mark = surroundings.text(kBatchVariable);
   // A script may have put the variable to its own use, or unset it.
   const bool is_as_left = mark.empty() && surroundings.variable(kBatchVariable) != nullptr;
@@ -43,16 +40,13 @@ bool is_submitted(const std::string& commands_batch, const Surroundings& surroun
          (!is_as_left && !own_batch.empty() && !commands_batch.empty());
 }
 
-// Has Open MPI give its ranks behind ssh all that given_run() goes by, with the values that mpirun has.
-void add_forwarding(std::map<std::string, std::string>& variables, const Surroundings& surroundings,
-                    const std::vector<std::string>& command) {
-  constexpr const char* kOfVersion5 = "PMIX_MCA_pmdl_ompi_include_envars";
-  const bool is_under_lsf = surroundings.has_any({"LSB_JOBID"});
-  if (!is_under_lsf) variables[kQueueVariable] = "";  // Version 4 warns of a variable that is not set.
-  variables.merge(open_mpi_4_forwarding(
-      {kBatchVariable, is_under_lsf ? "LSB_JOBID" : kQueueVariable, kRunVariable}, surroundings, command));
-  variables[kOfVersion5] = fmt::format("{},{},{},LSB_JOBID", surroundings.text(kOfVersion5, "OMPI_*,OPAL_*"),
-                                       kBatchVariable, kRunVariable);
+// It changes with each launcher on the way to a process.
+std::string launchers_mark(const Surroundings& surroundings) {
+  std::string text;
+  for (const char* name : {"SLURM_JOB_ID", "SLURM_STEP_ID", "PMIX_NAMESPACE", "OMPI_COMM_WORLD_RANK",
+                           "PMI_RANK", "PMI_ID", "PMI_SIZE", "FLUX_JOB_ID", "PALS_APID"})
+    text += surroundings.text(name) + ' ';
+  return fmt::format("{:x}", checksum(bytes_of(text)));
 }
 
 std::string name_of_note(const OpenedRun& opened) {
@@ -61,26 +55,26 @@ std::string name_of_note(const OpenedRun& opened) {
 
 }  // namespace
 
-std::map<std::string, std::string> job_variables(const std::string& run, const std::filesystem::path& notes,
-                                                 const Surroundings& surroundings,
-                                                 const std::vector<std::string>& command) {
+std::map<std::string, std::string> job_variables(const Job& job, const std::filesystem::path& notes,
+                                                 const Surroundings& surroundings) {
   const std::string mark = surroundings.text(kBatchVariable);
-  std::map<std::string, std::string> variables{{kRunVariable, run},
-                                               {kJobVariable, run + '@' + batch_job(surroundings)},
-                                               {kNotesVariable, notes},
-                                               {kBatchVariable, mark == "BATCH" ? "" : mark}};
-  add_forwarding(variables, surroundings, command);
-  return variables;
+  return {{kRunVariable, job.name},
+          {kJobVariable, fmt::format("{}@{:d}@{:x}@{}@{}@{}", static_cast<char>(job.runs), job.has_judge,
+                                     surroundings.process, batch_job(surroundings),
+                                     launchers_mark(surroundings), layout::escape(job.name))},
+          {kNotesVariable, notes},
+          {kBatchVariable, mark == "BATCH" ? "" : mark}};
 }
 
-GivenRun given_run(const Surroundings& surroundings) {
-  const std::string named = surroundings.text(kRunVariable);
-  const std::string job = surroundings.text(kJobVariable);
-  const size_t at = job.rfind('@');
-  if (at == std::string::npos) return {named};
-  const std::string run = job.substr(0, at);
-  if (is_submitted(job.substr(at + 1), surroundings)) return {named == run ? "" : named};
-  return {named.empty() ? run : named, true};
+std::optional<Job> inherited_job(const Surroundings& surroundings) {
+  std::istringstream text(surroundings.text(kJobVariable));
+  std::array<std::string, 6> words;
+  for (std::string& word : words) std::getline(text, word, '@');
+  const auto& [runs, has_judge, token, batch, launchers, escaped] = words;
+  const std::string name = layout::unescape(escaped).value_or("");
+  if (name.empty() || runs.size() != 1) return std::nullopt;
+  return Job{name,  static_cast<Job::Runs>(runs.front()), has_judge == "1",
+             token, is_submitted(batch, surroundings),    launchers != launchers_mark(surroundings)};
 }
 
 // A note appears whole, since other ranks go on once it is there.
@@ -93,7 +87,8 @@ bool note_opened_run(const OpenedRun& opened, const Surroundings& surroundings) 
   const std::filesystem::path draft = notes / fmt::format("{:x}-{}.draft", surroundings.process, gettid());
   const bool is_noted = !notes.empty() && std::ofstream(draft) << bytes << std::flush &&
                         std::rename(draft.c_str(), note.c_str()) == 0;
-  return is_noted || surroundings.text(kJobVariable).starts_with(opened.run.run + '@');
+  const std::optional<Job> job = inherited_job(surroundings);
+  return is_noted || (job && opened.run.run.starts_with(job->name));
 }
 
 void forget_opened_run(const OpenedRun& opened, const Surroundings& surroundings) {

@@ -12,17 +12,28 @@ namespace tp {
 // Names the run of a program that does not.
 constexpr const char* kRunVariable = "TIDEPOOL_RUN";
 
-// For the job's launcher. `notes` is an empty folder.
-std::map<std::string, std::string> job_variables(const std::string& run, const std::filesystem::path& notes,
-                                                 const Surroundings& surroundings,
-                                                 const std::vector<std::string>& command = {});
+// The command of one `tidepool run`, and all that it starts.
+struct Job {
+  enum class Runs : char {
+    kOneForEachLaunch = 'l',  // Their names begin with the job's.
+    kShared = 's',            // One, with the job's name.
+    kNamed = 'n',             // The same, but the user has chosen the name, so another job may have it too.
+  };
+  std::string name;
+  Runs runs = Runs::kOneForEachLaunch;
+  bool has_judge = true;  // `tidepool run` stays, and checks the runs once the command has ended.
 
-struct GivenRun {
-  std::string run;         // Empty if the variables name none.
-  bool has_judge = false;  // The process is part of a job of `tidepool run`.
+  // As inherited_job() finds them:
+  std::string token;          // Random, so it differs also between jobs that are given one name.
+  bool is_submitted = false;  // It is in a batch job that the command has submitted, and so no part of this.
+  bool has_launcher = false;  // One has started it, or an ancestor, since `tidepool run` began.
 };
-// A batch job that was submitted from such a job inherits the variables, but is no part of it.
-GivenRun given_run(const Surroundings& surroundings);
+
+// For the job's command. `notes` is an empty folder, or empty.
+std::map<std::string, std::string> job_variables(const Job& job, const std::filesystem::path& notes,
+                                                 const Surroundings& surroundings);
+// The job whose variables this process has inherited.
+std::optional<Job> inherited_job(const Surroundings& surroundings);
 
 struct OpenedRun {
   std::string pool_file;

@@ -33,11 +33,16 @@ enum class Group : uint8_t {
   kItsOwnSession = POSIX_SPAWN_SETSID
 };
 
+std::vector<char*> words_of(std::vector<std::string>& command) {
+  std::vector<char*> words(command.size() + 1);
+  std::ranges::transform(command, words.begin(), [](std::string& word) { return word.data(); });
+  return words;
+}
+
 // It has these signals blocked.
 tl::expected<pid_t, std::error_code> start_in_group(std::vector<std::string> command, const sigset_t& blocked,
                                                     int input = -1, Group group = Group::kOurs) {
-  std::vector<char*> words(command.size() + 1);
-  std::ranges::transform(command, words.begin(), [](std::string& word) { return word.data(); });
+  const std::vector<char*> words = words_of(command);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setsigmask(&attributes, &blocked);
@@ -173,6 +178,12 @@ void hide_from_own_arguments(const std::vector<std::string>& command) {
 }
 
 }  // namespace
+
+std::error_code become(std::vector<std::string> command) {
+  const std::vector<char*> words = words_of(command);
+  execvp(words[0], words.data());
+  return {errno, std::generic_category()};
+}
 
 tl::expected<int, std::error_code> run_to_end(std::vector<std::string> command) {
   sigset_t awaited;

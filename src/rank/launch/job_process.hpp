@@ -14,4 +14,7 @@ namespace tp {
 // process alone. Not beside other threads.
 tl::expected<int, std::error_code> run_to_end(std::vector<std::string> command);
 
+// Runs the command in this process's place. It returns only if that fails.
+std::error_code become(std::vector<std::string> command);
+
 }  // namespace tp

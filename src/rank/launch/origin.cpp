@@ -54,7 +54,8 @@ bool Surroundings::has_any(std::initializer_list<const char*> names) const {
 }
 
 bool Surroundings::may_be_a_rank() const {
-  return has_any({"SLURM_JOB_ID", "OMPI_COMM_WORLD_SIZE", "MPI_LOCALNRANKS"});
+  return has_any(
+      {"SLURM_JOB_ID", "OMPI_COMM_WORLD_SIZE", "MPI_LOCALNRANKS", "FLUX_JOB_ID", "PALS_APID", kJobVariable});
 }
 
 Ancestry::Ancestry(const Surroundings& surroundings) : surroundings_(surroundings) {

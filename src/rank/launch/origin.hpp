@@ -10,6 +10,10 @@
 
 namespace tp {
 
+// From `tidepool run`. Open MPI passes a variable to other machines unasked only if its name begins so. It
+// may do that on a shell's command line, so the value has no text of the user's that is not escaped.
+constexpr const char* kJobVariable = "OMPI_MCA_tidepool_job";
+
 struct Surroundings {
   std::function<const char*(const char*)> variable = std::getenv;
   std::function<std::vector<ProcessInfo>()> lineage = tp::lineage;

@@ -63,10 +63,8 @@ uint32_t count_forerunners(const ProcessInfo& self) {
     if (file.find(of_process) != std::string::npos && file.find(own) == std::string::npos)
       others.insert(file);
   }
-  // Clear of the standard streams, which may be closed, and of the numbers that scripts choose.
-  constexpr int kLeastDescriptor = 64;
   if (const int file = memfd_create(own.c_str(), MFD_CLOEXEC); file >= 0) {
-    fcntl(file, F_DUPFD, kLeastDescriptor);
+    fcntl(file, F_DUPFD, kLeastKeptDescriptor);
     close(file);
   }
   return others.size();

@@ -9,6 +9,9 @@
 
 namespace tp {
 
+// For a file that outlasts exec: clear of the standard streams, which may be closed, and of scripts' numbers.
+constexpr int kLeastKeptDescriptor = 64;
+
 // A shell that takes commands from a terminal runs each in a process group of its own.
 enum class Terminal : uint8_t { kNone, kShellsJob, kOther };
 

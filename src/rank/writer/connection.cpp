@@ -56,14 +56,6 @@ void Connection::ask(Declaration run, Request request, Duration timeout, Done<ty
 template void Connection::ask(Declaration, CheckRun, Duration, Done<RunProgress>);
 template void Connection::ask(Declaration, ListRunEnds, Duration, Done<std::vector<RunEnd>>);
 
-void Connection::find_run(Declaration declaration, Starter starter, Duration timeout, Done<NamedRun> done) {
-  call<NamedRun>(
-      [this, declaration = std::move(declaration), starter, timeout](auto answer) mutable {
-        finder_->find(std::move(declaration), starter, timeout, std::move(answer));
-      },
-      std::move(done));
-}
-
 void Connection::note_place(Session::RunHandle run, uint32_t seat, const SeatPlace& place) {
   loop_->post([=, this] { session_->note_place(run, seat, place); });
 }
@@ -103,7 +95,6 @@ void Connection::serve() {
     why.message = fmt::format("the connection failed: {}", error.what());
   }
   // These go first: a caller that has its answer may free the values that they were reading.
-  finder_.reset();
   session_.reset();
   links_.reset();
   std::unique_lock lock(mutex_);

@@ -7,8 +7,8 @@
 #include <optional>
 #include <thread>
 
+#include "rank/client/session.hpp"
 #include "rank/sharing/rank_links.hpp"
-#include "rank/writer/run_finder.hpp"
 
 namespace tp {
 
@@ -35,7 +35,6 @@ class Connection {
                  Done<SeatPlace> done);
   template <class Request>
   void ask(Declaration run, Request request, Duration timeout, Done<typename Request::Reply> done);
-  void find_run(Declaration declaration, Starter starter, Duration timeout, Done<NamedRun> done);
   void note_place(Session::RunHandle run, uint32_t seat, const SeatPlace& place);
 
   // True if ranks here take turns at compressing, which only send() waits for.
@@ -54,7 +53,6 @@ class Connection {
   std::unique_ptr<Workers> workers_;
   std::optional<RankLinks> links_;
   std::unique_ptr<Session> session_;
-  std::optional<RunFinder> finder_{std::in_place, *loop_, *session_};
 
   std::mutex mutex_;
   uint64_t calls_made_ = 0;

@@ -26,11 +26,10 @@ Result<> check_at_exit() {
 }
 
 Result<> check_ended_job(const std::filesystem::path& path, const PoolFile& pool,
-                         const Declaration& declaration, const std::string& jobs_run) {
+                         const Declaration& declaration, bool may_have_other_jobs) {
   Writer writer(path, pool, {.sharing = std::nullopt});
-  const std::string& name = declaration.id.run;
-  const Result<Writer::Run*> run =
-      writer.open(declaration, {.run = name, .is_judge = true, .may_have_other_jobs = name != jobs_run});
+  const Result<Writer::Run*> run = writer.open(
+      declaration, {.run = declaration.id.run, .is_judge = true, .may_have_other_jobs = may_have_other_jobs});
   return run ? writer.close(kNoLimit) : fail(run.error());
 }
 

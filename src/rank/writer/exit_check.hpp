@@ -11,8 +11,8 @@ namespace tp {
 Result<> check_at_exit();
 
 // For an open run whose job has ended. It waits while the pool publishes the complete steps. kInvalid if a
-// step cannot be published.
+// step cannot be published, unless a writer that may be of another job has the run open.
 Result<> check_ended_job(const std::filesystem::path& path, const PoolFile& pool,
-                         const Declaration& declaration, const std::string& jobs_run);
+                         const Declaration& declaration, bool may_have_other_jobs);
 
 }  // namespace tp

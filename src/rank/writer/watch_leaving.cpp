@@ -116,11 +116,12 @@ void Watch::judge_leaving(const RunProgress& progress) {
     note_checked();
     return hang_up();
   }
-  if (has_gap && (launch_.is_judge || (launch_.seat && leave_.is_done && progress.roll.is_over)))
+  const bool judges_its_launch = launch_.seat && !launch_.has_judge;
+  if (has_gap && (launch_.is_judge || (judges_its_launch && leave_.is_done && progress.roll.is_over)))
     return fail_leaving(gap_error(declaration_, launch_, progress, name(progress.incomplete)));
 
   const bool keeps_seat =
-      launch_.seat && !launch_.is_worker && !leave_.is_done && (launch_.ranks > 1 || has_gap);
+      judges_its_launch && !launch_.is_worker && !leave_.is_done && (launch_.ranks > 1 || has_gap);
   // Of the many ranks that exit after all have closed, only the last few speak.
   const bool is_among_last = progress.roll.held < kSentries;
   const bool is_unattended = has_gap && progress.roll.present == 0 && !launch_.has_judge;

@@ -1,6 +1,7 @@
 // How a Writer opens runs, waits, and asks the pool about them.
 #include "rank/writer/writer.hpp"
 
+#include "rank/launch/program_log.hpp"
 #include "rank/writer/notice.hpp"
 #include "rank/writer/thread.hpp"
 #include "rank/writer/waiting.hpp"
@@ -57,22 +58,16 @@ Writer::Writer(const std::filesystem::path& path, const PoolFile& pool, const Wr
       connection_(path, pool, options.encode, options.sharing),
       background_(start_background_thread("tidepool-put", [this] { work_in_background(); })) {}
 
-Result<NamedRun> Writer::name_run(const std::string& simulation, const Launch& launch) {
-  if (!launch.starter) return NamedRun{launch.run};
-  const Declaration wish{.id = {simulation, launch.run}};
-  return wait_for_answer<NamedRun>(
-      [&](auto done) { connection_.find_run(wish, *launch.starter, options_.open_timeout, done); });
-}
-
 Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   declaration.id.run = launch.run;
   auto checked = normalize(std::move(declaration));
   if (!checked) return fail(checked.error());
-  Instant deadline = now() + options_.open_timeout;
-  const Result<NamedRun> named = name_run(checked->id.name, launch);
-  if (!named) return fail(named.error());
-  checked->id.run = named->run;
-  if (named->has_outwaited) deadline = now() + options_.open_timeout;
+  if (launch.is_logged && follows_another_program(checked->id, {})) {
+    return fail(Code::kInvalid, "another program of this job wrote {} and ended before this one began: {}",
+                to_string(checked->id), kRemedyForPrograms);
+  }
+  if (launch.is_logged) log_program(checked->id, {});
+  const Instant deadline = now() + options_.open_timeout;
   const auto opened = wait_for_answer<Connection::OpenRun>(
       [&](auto done) { connection_.open(*checked, deadline - now(), done); });
   if (!opened) return fail(opened.error());
@@ -95,8 +90,9 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   if (run.launch.seat && run.watch.is_joining())
     return fail(Code::kUnavailable, "cannot open {}: its ledger does not answer", name);
   if (run.watch.is_turned_away()) {
-    return fail(Code::kInvalid, "another program has opened {} as rank {} of this launch: {}", name,
-                run.launch.rank, kRemedy);
+    return fail(Code::kInvalid,
+                "another program has opened {} as rank {} of this launch, or as one of its peers: {}", name,
+                run.launch.rank, kRemedyForPrograms);
   }
   return &run;
 }

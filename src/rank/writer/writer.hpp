@@ -78,8 +78,6 @@ class Writer {
   Writer(const std::filesystem::path& path, const PoolFile& pool, const WriterOptions& options);
   ~Writer() { stop(); }
 
-  // The name that open() would give the run.
-  Result<NamedRun> name_run(const std::string& simulation, const Launch& launch);
   // `launch` names the run.
   Result<Run*> open(Declaration declaration, Launch launch);
   // For a run that it has opened and will not write to. The job does not answer for its gaps.

@@ -1,6 +1,7 @@
 // How a Writer finishes runs, and closes.
 #include <unistd.h>
 
+#include "rank/launch/program_log.hpp"
 #include "rank/writer/waiting.hpp"
 #include "rank/writer/writer.hpp"
 
@@ -156,6 +157,7 @@ Result<> Writer::collect_losses() {
       add(steps.take_unended());
       run.attendance->lock()->marks[seat] = steps.marks();
     }
+    if (run.launch.is_logged) log_program(run.declaration.id, {});
     Result<> failed = run.take_failure();
     if (failed && !run.backlog.empty()) failed = run.watch.take_dead_end();
     auto word = std::make_shared<LastWord>(

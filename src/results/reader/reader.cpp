@@ -11,6 +11,16 @@ namespace tp {
 
 namespace {
 
+// Such as "77.3.0-5f0c2a91be34" or "77.run1.0-mpi5f0c2a91be34".
+bool is_with_key(std::string_view run, std::string_view stem) {
+  constexpr size_t kKeyDigits = 12;
+  if (run.size() <= stem.size() + kKeyDigits || !run.starts_with(stem) || run[stem.size()] != '-')
+    return false;
+  const std::string_view key = run.substr(stem.size() + 1);
+  return key.find('-') == std::string_view::npos &&
+         key.find_first_not_of("0123456789abcdef", key.size() - kKeyDigits) == std::string_view::npos;
+}
+
 bool is_url(const std::string& location) { return location.find("://") < location.find('/'); }
 
 Result<std::string> store_location(const std::string& location) {
@@ -94,6 +104,16 @@ Result<Run> Reader::run(const std::string& name, const std::optional<std::string
   if (!run) return runs(name).map([](const std::vector<Run>& all) { return all.back(); });
   Result<RunInfo> info = read_run_info(*store_, {name, *run});
   if (!info && info.error().code == Code::kNotFound) {
+    // A launch's run is named after its job or step, and then its key.
+    Result<std::vector<Run>> launches = runs(name);
+    if (!launches && launches.error().code != Code::kNotFound) return fail(launches.error());
+    if (launches)
+      std::erase_if(*launches, [&](const Run& each) { return !is_with_key(each.id().run, *run); });
+    if (launches && launches->size() == 1) return launches->front();
+    if (launches && launches->size() > 1) {
+      return fail(Code::kInvalid, "{} runs of '{}' begin with '{}': `tidepool ls` gives their whole names",
+                  launches->size(), name, *run);
+    }
     return fail(Code::kNotFound, "the store has no run '{}' of simulation '{}'", *run, name);
   }
   if (!info) return fail(info.error());
