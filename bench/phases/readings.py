@@ -2,7 +2,7 @@
 
 import gzip
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -21,7 +21,7 @@ class Step:
     visible: list[float] = field(default_factory=list)  # One for each simulation.
     answers_s: list[float] = field(default_factory=list)  # One for each attempt.
     waits_s: list[float] = field(default_factory=list)  # From due to saved, one for each block.
-    refusals: dict[str, int] = field(default_factory=lambda: defaultdict(int))  # By outcome and reason.
+    refusals: Counter[str] = field(default_factory=Counter)  # By outcome and reason.
 
 
 def read_steps(records: list[Path]) -> list[Step]:
@@ -42,7 +42,8 @@ def read_steps(records: list[Path]) -> list[Step]:
                         step.saved[part] = max(step.saved[part], end)
                         step.waits_s.append(end - due)
                     else:
-                        step.refusals[f"{row[9]}: {row[11]}"] += 1
+                        reason = row[11].rpartition(": ")[2]  # Without the helper's address.
+                        step.refusals[f"{row[9]}: {reason}"] += 1
     return [steps[index] for index in sorted(steps)]
 
 

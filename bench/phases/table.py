@@ -33,8 +33,8 @@ class Phase:
 
 
 def phases_of(step: Step, machines: list[Machine]) -> list[Phase]:
-    def by_bytes(name: str, start: float, role: str, counter: str) -> Phase:
-        window = step.due, max(*step.visible, *step.saved.values())
+    def by_bytes(name: str, start: float, end: float, role: str, counter: str) -> Phase:
+        window = step.due, end
         amounts = {each: each.gain(counter, *window) for each in machines if each.role == role}
         least = ABSENT_BELOW * max(amounts.values())
         return Phase(name, start, counter,
@@ -42,10 +42,11 @@ def phases_of(step: Step, machines: list[Machine]) -> list[Phase]:
 
     sending = Phase("Ranks send", step.due, "sent",
                     {each: step.saved[each.part] for each in machines if each.part is not None})
+    visible = max(*step.visible, *step.saved.values())
     return [sending,
-            by_bytes("Helpers take in", step.due, "helpers", "received"),
-            by_bytes("Helpers write back", sending.ended(50), "helpers", "sent"),
-            by_bytes("Shards take in", sending.ended(50), "store", "received")]
+            by_bytes("Helpers take in", step.due, sending.ended(90), "helpers", "received"),
+            by_bytes("Helpers write back", sending.ended(50), visible, "helpers", "sent"),
+            by_bytes("Shards take in", sending.ended(50), visible, "store", "received")]
 
 
 def spread(values: Iterable[float], origin: float) -> list[str]:
@@ -121,8 +122,8 @@ def main() -> None:
                 ["Step", "Answer: median", "99%", "Slowest", "Due to saved: median", "99%", "Slowest"],
                 [(index, *(f"{each:.2f}" for times in (step.answers_s, step.waits_s)
                            for each in np.percentile(times, [50, 99, 100]))) for index, step in steps])
-    print_table("Refusals", ["Step", "Count", "Answer"],
-                [(index, count, answer) for index, step in steps for answer, count in step.refusals.items()])
+    print_table("The commonest refusals", ["Step", "Count", "Answer"],
+                [(index, count, answer) for index, step in steps for answer, count in step.refusals.most_common(4)])
 
 
 if __name__ == "__main__":
