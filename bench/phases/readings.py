@@ -55,7 +55,8 @@ class Machine:
         self.part: int | None = head["part"]
         self.counters = {name: np.array([sample[name] for sample in samples]) for name in samples[0]}
         self.counters["moved"] = self.counters["received"] + self.counters["sent"]
-        self.counters["core_s"] = sum(self.counters[name] for name in ("busy_s", "idle_s", "withheld_s"))
+        self.counters["core_s"] = np.sum([self.counters[name] for name in ("busy_s", "idle_s", "withheld_s")],
+                                         axis=0)
 
     def gains(self, counter: str, times: np.ndarray) -> np.ndarray:
         """How much the counter rose from each of the times to the next."""

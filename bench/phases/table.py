@@ -86,7 +86,8 @@ def last_against_median(phase: Phase, due: float) -> list[str]:
 
     last = figures(max(phase.ends, key=phase.ends.__getitem__))
     medians = np.median([figures(each) for each in phase.ends], axis=0)
-    return [f"{own:.{digits}f} ({median:.{digits}f})" for own, median, digits in zip(last, medians, (2, 1, 0))]
+    return [f"{own:.{digits}f} ({median:.{digits}f})"
+            for own, median, digits in zip(last, medians, (2, 1, 0))]
 
 
 def print_table(title: str, head: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
@@ -105,12 +106,12 @@ def main() -> None:
     machines = [Machine(path) for path in options.meters]
     phases = [(index, step, phase) for index, step in steps for phase in phases_of(step, machines)]
 
-    ends = [(index, phase.name, len(phase.ends), *spread(phase.ends.values(), step.due))
+    ends = [(index, [phase.name, len(phase.ends), *spread(phase.ends.values(), step.due)])
             for index, step, phase in phases]
-    ends += [(index, "Steps are visible", len(step.visible), *spread(step.visible, step.due))
+    ends += [(index, ["Steps are visible", len(step.visible), *spread(step.visible, step.due)])
              for index, step in steps if step.visible]
     print_table("Seconds after the step was due", ["Step", "Phase", "Of", "Half", "90%", "Last", "Long tail"],
-                sorted(ends, key=lambda row: row[0]))
+                [(index, *row) for index, row in sorted(ends, key=lambda end: end[0])])
     print_table("Until 90% had finished, in percent",
                 ["Step", "Phase", "Cores: program", "Cores: other", "Cores: withheld", "Cores: idle", "Link",
                  "Disk", "Only waiting"],
@@ -123,7 +124,8 @@ def main() -> None:
                 [(index, *(f"{each:.2f}" for times in (step.answers_s, step.waits_s)
                            for each in np.percentile(times, [50, 99, 100]))) for index, step in steps])
     print_table("The commonest refusals", ["Step", "Count", "Answer"],
-                [(index, count, answer) for index, step in steps for answer, count in step.refusals.most_common(4)])
+                [(index, count, answer) for index, step in steps
+                 for answer, count in step.refusals.most_common(4)])
 
 
 if __name__ == "__main__":
