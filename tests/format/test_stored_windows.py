@@ -7,9 +7,8 @@ import sys
 import tarfile
 from pathlib import Path
 
-import pytest
-
 import tidepool
+from open_bugs.expecting import expect, open_bug
 from support.build import run_tidepool
 
 
@@ -50,7 +49,7 @@ def test_its_windows_are_not_published_again_once_they_are_archived(tmp_path):
     assert list(tidepool.results(store)) == ["sea"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that the run had windows")
+@open_bug("nothing shows that the run had windows")
 def test_nor_are_they_if_its_note_has_gone_too(tmp_path):
     with tarfile.open(Path(__file__).with_name("windows.tar.xz")) as archive:
         archive.extractall(tmp_path)
@@ -58,7 +57,9 @@ def test_nor_are_they_if_its_note_has_gone_too(tmp_path):
     (store / "sea.over3").rename(tmp_path / "archive")
     next(store.glob(".upkeep/runs/*")).unlink()
     run_tidepool("upkeep", store, "sea")
-    assert list(tidepool.results(store)) == ["sea"]
+    names = sorted(tidepool.results(store))
+    assert names in (["sea"], ["sea", "sea.over3"])
+    expect(names == ["sea"], "its windows were published again")
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """No fault or resize counts a step twice or leaves it out, although the snapshots are deleted."""
 
+import contextlib
 import glob
 import os
 import signal
@@ -36,8 +37,12 @@ def check(pool, count, has_late_packs=False):
         check_window(windows[first], "u", sent, ["mean"])
     wait_for_steps(tidepool.results(pool.store)["jet"], [])
     wait_until(lambda: not glob.glob(f"{pool.store}/.upkeep/runs/*"), timeout=120, what="the work to end")
-    left = RunPaths(pool.store, "jet", "0").step_files()
-    assert not [file for file in left if not (has_late_packs and ".pack" in file.name)]
+    run = RunPaths(pool.store, "jet", "0")
+    gone_at = [run.manifest(step).stat().st_mtime_ns for step in range(count)]
+    for file in run.step_files():
+        assert has_late_packs and ".pack" in file.name
+        with contextlib.suppress(FileNotFoundError):
+            assert file.stat().st_ctime_ns >= gone_at[int(file.parent.name)], "it is not late"
     wait_until(lambda: not steps_with_files(pool, "jet"), timeout=120, what="late packs to go")
 
 

@@ -96,13 +96,13 @@ KvUpdate EtcdClient::next_update() {
 }
 
 void EtcdClient::transact(KvTransaction transaction, std::function<void(Result<KvOutcome>)> done) {
-  const bool is_of_entry =
-      !transaction.unchanged.empty() && transaction.unchanged.begin()->first.starts_with(keys::helper(""));
-  if (is_of_entry && !transaction.deletes.empty() && !first_removal_) first_removal_ = scheduler_.now();
+  const bool removes_own_entry =
+      std::ranges::count(transaction.deletes, keys::helper(process_.site.name)) > 0;
+  if (removes_own_entry && !first_removal_) first_removal_ = scheduler_.now();
   const auto waiting = std::make_shared<decltype(done)>(std::move(done));
-  const auto answer = [this, is_of_entry, waiting](const Result<KvOutcome>& outcome) {
+  const auto answer = [this, removes_own_entry, waiting](const Result<KvOutcome>& outcome) {
     if (!*waiting) return;
-    entry_is_in_doubt_ |= is_of_entry && !outcome;
+    removal_has_failed_ |= removes_own_entry && !outcome;
     process_.post([done = std::exchange(*waiting, nullptr), outcome] { done(outcome); });
   };
   const bool refused = !reachable() && scheduler_.random.chance(0.5);
@@ -126,7 +126,7 @@ void EtcdClient::transact(KvTransaction transaction, std::function<void(Result<K
 }
 
 bool EtcdClient::has_held_entry_up() const {
-  return entry_is_in_doubt_ || (first_removal_ && scheduler_.now() - *first_removal_ > kTimeout);
+  return removal_has_failed_ || (first_removal_ && scheduler_.now() - *first_removal_ > kTimeout);
 }
 
 void EtcdClient::hold(const std::string& key, const std::string& value) {

@@ -47,7 +47,7 @@ class EtcdClient final : public Kv {
   }
   void hold(const std::string& key, const std::string& value) override;
   void end_lease();
-  // True if a write of a helper's entry has had an error, or its removal was first tried over 2 s ago.
+  // True if the removal of its own entry has had an error, or was first tried over 2 s ago.
   [[nodiscard]] bool has_held_entry_up() const;
 
  private:
@@ -70,7 +70,7 @@ class EtcdClient final : public Kv {
   bool notified_ = false;
   std::pair<std::string, std::string> held_;
   Duration lease_ends_{0};
-  bool entry_is_in_doubt_ = false;
+  bool removal_has_failed_ = false;
   std::optional<Duration> first_removal_;
 };
 
