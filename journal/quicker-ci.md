@@ -45,7 +45,7 @@ CI had grown back to 36 minutes, and nothing recorded where they went. Its summa
 
 | Change | Why |
 |---|---|
-| The model's two long searches start first, side by side | They have one thread each, and ran one after the other for 4.5 minutes at the end of a lane |
+| The model's two long searches start first, side by side, and the other lanes give way to them | They have one thread each, and ran one after the other for 4.5 minutes at the end of a lane |
 | CTest's simulation tests run with the sweeps, and only those that no sweep repeats | They ran again among the timed tests. 26 of the 43 are the first seeds of a sweep. `tools/unswept.py` compares the commands, so a new test or a shorter sweep cannot drop a seed |
 | `--lost-stripe` is swept once | The sweep with `--coverage` has the same seeds |
 | The fuzzers follow TSan, not the linters | clang-tidy on some 800 sources is the longest lane with empty caches |
