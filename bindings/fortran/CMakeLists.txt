@@ -2,6 +2,16 @@
 if(NOT CMAKE_Fortran_COMPILER_LOADED)
   return()
 endif()
+
+if(NOT DEFINED TIDEPOOL_FORTRAN_FAULT AND NOT CMAKE_CROSSCOMPILING)
+  try_run(TIDEPOOL_FORTRAN_FAULT compiled SOURCES ${CMAKE_CURRENT_SOURCE_DIR}/compiler_check.f90)
+  if(NOT compiled OR TIDEPOOL_FORTRAN_FAULT)
+    message(WARNING "${CMAKE_Fortran_COMPILER} gives wrong values for state%z%re and state%z%im within associate "
+      "or reshape, in any program. Write real(state%z) and aimag(state%z), or use gfortran 14 or later. "
+      "See docs/writing-reference.md#arrays.")
+  endif()
+endif()
+
 add_library(tidepool_fortran STATIC tidepool_c.f90 tidepool_blocks.f90 tidepool_fields.f90
   tidepool_attributes.f90 tidepool_steps.f90 tidepool.f90 tidepool_results_c.f90 tidepool_cells.f90
   tidepool_results.f90)

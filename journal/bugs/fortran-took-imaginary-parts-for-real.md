@@ -14,3 +14,7 @@
 **Still open.** The tester of this fix saw interleaved parts saved after `associate (q => state%z%im)`, its form with `%re`, and `reshape(state%z%im, ...)`. gfortran gets the `associate` with `%re` wrong without Tidepool too.
 So it does with `%im`: in a program with no library, `print *, q` and `print *, reshape(state%z%im, [4])` give 1, 5, 1, 5 for four cells of (1, 5). The module gets those reals as an ordinary array, so it cannot mend or refuse them.
 `test_fortran_puts_imaginary_parts_that_have_an_associate_name` is expected to fail.
+
+**Why no fix exists.** `bindings/fortran/compiler_check.f90` uses no library, and gets the wrong values under gfortran 12.2 and the right ones under 14.4 and 16.2.
+The array that reaches the module has a plain array's element size, type, span and stride, and a correct program may pass the same bytes in the same way. So no check at run time can tell the two apart.
+Refusing to build with that compiler would take Fortran from every user of Debian 12, for a form whose other uses in their own code are wrong too. The build runs that program, and warns if it fails.
