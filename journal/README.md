@@ -46,7 +46,8 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Commits in a crowd](commits-in-a-crowd.md). **Partly superseded** by [send-path](send-path.md): its pacing of ranks.
 - [Leads about crowds and late answers](leads-crowds.md)
 - [Leads on links and repair](leads-links-and-repair.md)
-- [Commits in the full crowd: asking holders, and hedging](commits-in-doubt-in-the-full-crowd.md)
+- [Commits in the full crowd: asking holders, and hedging](commits-in-doubt-in-the-full-crowd.md). **Partly superseded** by [late-holders](late-holders.md): asking beside the vote.
+- [A block whose holders are late for its commit is placed again](late-holders.md)
 - [The cost of waiting](cost-of-waiting.md). **Superseded** by [send-path](send-path.md).
 - [Full links](full-links.md). **Superseded** by [send-path](send-path.md).
 - [Spreading a burst](spread-bursts.md). **Superseded** by [send-path](send-path.md).

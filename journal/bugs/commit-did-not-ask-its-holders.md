@@ -4,9 +4,9 @@
 
 **Cause.** A commit asked only the ledger.
 
-**Fix.** Once the vote is decided, the helper that commits needs one of the holders to have answered, in the incarnation of its receipt, a question of the last 100 ms, on a link that is still open. One answer serves for all blocks of that holder.
-A holder that it has seen drain counts too, or one paused helper in a resize would leave ranks in doubt. If the first holder is silent for 50 ms and the second holds any parity, that one is asked for the very block,
-and asks the holders of its stripe in turn. Otherwise the rank stays in doubt, and its retry stages the block again.
+**Fix.** Once the vote is decided, the helper that commits asks the holders. It needs one to answer, in the incarnation of its receipt. Only a question that left after the decision counts, and one answer serves for all blocks that wait for that holder.
+A holder that it has seen drain counts too. If the first holder is silent and the second holds any parity, that one is asked for the very block,
+and asks the holders of its stripe in turn. Otherwise the rank [places the block again](../late-holders.md).
 
 **What the first fix got wrong.**
 
@@ -17,10 +17,30 @@ and asks the holders of its stripe in turn. Otherwise the rank stays in doubt, a
 
 **Tests.** `test_a_block_with_no_copy_left_is_not_acknowledged` in `tests/faults/test_lost_holders.py`, `tests/publish/presence_test.cpp`, and `CommitsThatAreStuckDoNotHoldUpTheNext`.
 
-**Cost.** A commit may take one more round trip, and a helper asks each holder up to ten times a second. A striped block whose holder is paused takes 50 ms and two round trips more. Two holders that both restart during a commit leave it in doubt.
+**It came back in part, twice.** To spare a round trip, holders were [asked beside the vote](../commits-in-doubt-in-the-full-crowd.md). An answer counted for 0.6 s, and later for 100 ms and six times what it took.
+A power loss of both holders in that time went unnoticed. Now no answer from before the decision counts, however recent. The `Confirming` tests whose holders lose power just before the vote ends fail with either earlier rule.
 
-**It came back in part.** Once the holders were [asked beside the vote](../commits-in-doubt-in-the-full-crowd.md), any answer counted for 0.6 s, so a slow vote hid the power loss of both. The review of the known bugs named that.
-Only slow holders need so long, since only they are costly to ask again. So an answer now counts for 100 ms and six times what it took, up to 0.6 s. That costs a round trip to quick holders after a vote of over 100 ms.
-`HoldersThatLosePowerDuringASlowVoteAreMissed` fails without it. An older test required that a quick answer count after 0.3 s of silence, which is the bug. It now requires that of a slow answer.
+**Cost.** Every commit takes one round trip more, after its bytes have left the link. A helper has at most three questions out to each holder, so a crowd's commits share them.
 
-**What is left.** Both holders can be lost after the last answer and before the rank hears SAVED. No protocol can close that gap, since any check precedes its message, and the outcome is that of [two losses just after the acknowledgement](repair-waited-for-the-lease.md).
+## The gap after the last answer cannot be closed
+
+SAVED now means that, after the vote was decided and before the send returned, helpers that suffice to give the block each said that they had their part. They can still all lose their disks before the rank hears it.
+
+*Claim.* If a block is kept on a bounded set of disks, no protocol that ever answers SAVED can promise that one of them exists when that answer arrives.
+
+1. Take a run in which the rank hears SAVED at time *t*. Let *H* be the helpers with the block's bytes or parity then. Messages take time, so let *d* > 0 be the least that any needs from one of them to the rank, by any route.
+2. Take a second run that is the same until *t* − *d*/2, when all of *H* lose power and their disks.
+3. Nothing that happens at *H* after that moment can reach the rank by *t*, and that includes the absence of a message. So the rank sees the same in both runs, and hears SAVED in the second too.
+
+A further check only moves *t*, and the argument applies to its last message. A lease does not help, since a machine cannot promise to keep its power.
+A larger *H* makes the event rarer, and `--failures 2` offers that. Waiting for the store would remove the need for *H*, but the store may be down, and sends must go on then.
+
+The second run also has no outcome of its own. It ends as a third does, in which *H* is lost just after *t*: the limit that two copies cannot bear two losses at once.
+`status` reports the block as lost, its step waits, and sending it again repairs it.
+
+## Still open
+
+A holder that no longer has the block vouches for those that it gave it to. With the store down, a drainer passes its records to two other helpers. If both lose their disks between that and the commit's answer, the block is SAVED with no copy.
+That needs the store's outage, a drain within one send, and two losses at once. It can be closed: the committing helper would have to learn who those helpers are, which the drainer's exit does not tell it.
+Not counting drains would also do, but a shrink would then send blocks twice, and end in doubt on a full link.
+`Confirming.ExpectedFailureTheHelpersThatADrainerPassedABlockToAreAskedToo` shows it.

@@ -1,13 +1,17 @@
 # A send ended in doubt just after another helper's disk had recovered
 
-**Found by** CI, at ce02b12b, in `test_soak[1-5]`.
+**Found by** CI, at ce02b12b, in `test_soak[1-5]`. One helper's reads failed for under a second. A few tenths of a second after they worked again, another helper was cut off,
+and one send of 4,829 ended IN_DOUBT.
 
-**How it shows.** One helper's reads fail for under a second, while a member of the ledger drains. A few tenths of a second after they work again, another helper
-is cut off. One send of 4,829 then ended IN_DOUBT after 1.9 s. No other promise was broken.
+**Cause.** A disk is distrusted for 5 s after a failed read. Its helper takes new blocks and gives receipts in that time, but refuses to vouch for them at their commits.
+So a block on that helper and on the one that was cut off had no holder to answer for it, and its rank repeated the same commit until the attempt ended.
+`simulate --mended-disk` plays that order of faults, and ended in doubt in 8 of 60 seeds. The soak's own failure left no trace, so that it had this cause is an inference.
 
-The first four rounds of that seed were run 16 times at once on a busy machine. At ce02b12b all passed, but three had answers of 1.0 to 1.8 s. At ef4b6d2e one
-broke a promise for the same run, and which one was not recorded.
+**Fix.** The rank [gives such a block new holders](../late-holders.md).
 
-**Cause.** Not traced. A disk is distrusted for 5 s after a failure, so a guess is that the pool still counts two helpers as faulty.
+| Not chosen | Why |
+|---|---|
+| A distrusted helper refuses new blocks | In a pool of three, the next fault would stop all sends for 5 s |
+| It vouches once its last probe has succeeded | A dying disk fails only now and then, and this would be the block's only copy |
 
-**Not fixed,** and no fix was tried. The test is unchanged, so it can fail now and then. No test shows the bug every time.
+**Tests.** `simulation.mended_disk`, and the planted bug `late_holders_are_not_replaced`.

@@ -1,4 +1,6 @@
 // What a commit learns of a block's holders.
+#include <gtest/gtest-spi.h>
+
 #include "helper/hold/vouching.hpp"
 #include "publish/holder_pool.hpp"
 
@@ -71,6 +73,16 @@ TEST_F(Confirming, AHolderThatHasDrainedHasSeenToItsRecords) {
   EXPECT_TRUE(is_confirmed(20ms));
 }
 
+// A known issue: journal/bugs/commit-did-not-ask-its-holders.md.
+TEST_F(Confirming, ExpectedFailureTheHelpersThatADrainerPassedABlockToAreAskedToo) {
+  const Slot slot = pool.save(0, 1);
+  pool.hang_store();
+  const sim::Undo asker_gets_no_copy = pool.holders[3].site.full_disk.impose();
+  ASSERT_TRUE(pool.drain(0));
+  for (const size_t number : {1, 2, 4, 5}) pool.cut_power(number);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed(1s, pool.key(slot))), "is_confirmed");
+}
+
 TEST_F(Confirming, ParityServesForOneMissingRecordAndNotForTwo) {
   const RecordKey key = pool.key(pool.save_stripe({0, 2}, 1));
   pool.hang_store();
@@ -128,7 +140,7 @@ TEST_F(Confirming, HoldersMayBeAsSlowAsTheVoteWas) {
 }
 
 TEST_F(Confirming, HoldersThatLosePowerDuringASlowVoteAreMissed) {
-  for (const size_t number : {0, 1}) presence.ask(pool.incarnation(number));
+  for (const size_t number : {0, 1}) presence.ask(pool.incarnation(number), asker.loop.now());
   pool.wait(20ms);
   for (const size_t number : {0, 1}) pool.cut_power(number);
   pool.wait(130ms);
@@ -136,21 +148,32 @@ TEST_F(Confirming, HoldersThatLosePowerDuringASlowVoteAreMissed) {
   EXPECT_FALSE(is_confirmed(1s));
 }
 
-TEST_F(Confirming, ASlowAnswerDuringTheVoteCountsUnlessTheVoteWasLong) {
+TEST_F(Confirming, HoldersThatLosePowerJustBeforeTheVoteEndsAreMissed) {
+  ASSERT_TRUE(is_confirmed(10ms));
+  for (const size_t number : {0, 1}) pool.cut_power(number);
+  EXPECT_FALSE(is_confirmed(1s));
+}
+
+TEST_F(Confirming, SoAreSlowOnes) {
   {
     const sim::Undo slow = pool.holders[0].process.pause();
-    presence.ask(pool.incarnation(0));
+    presence.ask(pool.incarnation(0), asker.loop.now());
     pool.wait(120ms);
   }
   pool.wait(20ms);
-  const sim::Undo first = pool.holders[0].process.pause();
-  const sim::Undo second = pool.holders[1].process.pause();
-  pool.wait(160ms);
+  for (const size_t number : {0, 1}) pool.cut_power(number);
   vote_took = 300ms;
-  EXPECT_TRUE(is_confirmed(20ms));
-  pool.wait(370ms);
-  vote_took = 700ms;
-  EXPECT_FALSE(is_confirmed(20ms));
+  EXPECT_FALSE(is_confirmed(1s));
+}
+
+TEST_F(Confirming, SoIsTheHolderOfAnotherRecordOfTheStripe) {
+  const RecordKey key = pool.key(pool.save_stripe({0, 2}, 1));
+  pool.hang_store();
+  const sim::Undo not_rebuilt_yet = pool.holders[1].site.stuck_disk.impose();
+  pool.destroy(0);
+  ASSERT_TRUE(is_confirmed(60ms, key));
+  pool.cut_power(2);
+  EXPECT_FALSE(is_confirmed(1s, key));
 }
 
 }  // namespace

@@ -28,13 +28,13 @@ add_test(NAME simulation.blackout COMMAND simulate --seeds ${seeds} --jobs ${job
 add_test(NAME simulation.rivals COMMAND simulate --seeds ${seeds} --jobs ${jobs} --rivals)
 add_test(NAME simulation.refill COMMAND simulate --seeds ${seeds} --jobs ${jobs} --refill)
 add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 10 --jobs ${jobs} --twice)
-foreach(plot idle restored hung-domain full-store lost-stripe slow-domain no-quorum dark forgotten duels slow-mount)
+foreach(plot idle restored hung-domain full-store lost-stripe slow-domain no-quorum dark forgotten duels slow-mount mended-disk)
   string(REPLACE - _ name simulation.${plot})
   add_test(NAME ${name} COMMAND simulate --seeds 10 --jobs ${jobs} --${plot})
   set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT ${hang_s})
 endforeach()
 if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
-  foreach(plot burst long-queue shrink hog lost-uplink wide wide-private)
+  foreach(plot burst long-queue shrink hog lost-uplink wide wide-private lost-domain)
     string(REPLACE - _ name simulation.${plot})
     add_test(NAME ${name} COMMAND simulate --seeds 12 --jobs ${jobs} --${plot})
     set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT ${hang_s})
@@ -56,10 +56,8 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
   expect_failure(full_link fault_adds_under_two_seconds --seeds 400 --most-failures 1 --full-link)
   expect_failure(starved_ranks send_is_answered_in_two_seconds --seeds 2 --starved-ranks)
   expect_failure(starved_pool starved_pool_gets_on --seeds 2 --starved-pool)
-  # With 320 ranks about one seed in 50 shows it. Without their slow start, one in three would.
-  add_test(NAME simulation.slow_start COMMAND sh -c
-    "\"$0\" --seeds 20 --jobs ${jobs} --jam | awk '1 { print } /FAILED/ { n += ($4 == \"one_fault_leaves_no_doubt:\") ? 1 : 20 } /^20 seeds/ { ran = 1 } END { exit !ran || n > 3 }'"
-    $<TARGET_FILE:simulate>)
+  # Without the slow start of private uplinks, one seed in three would end in doubt.
+  add_test(NAME simulation.slow_start COMMAND simulate --seeds 20 --jobs ${jobs} --jam)
   set_tests_properties(simulation.slow_start PROPERTIES LABELS unit TIMEOUT ${hang_s})
   add_test(NAME simulation.herd COMMAND simulate --seeds 2 --jobs 2 --herd)
   set_tests_properties(simulation.herd PROPERTIES LABELS unit TIMEOUT ${hang_s})

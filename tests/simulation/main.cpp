@@ -65,6 +65,8 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kFullLink, "--full-link", "Private uplinks fill their link, with and without a slow helper"},
     {Plot::kStarvedRanks, "--starved-ranks", "A burst from ranks that share one slow core"},
     {Plot::kStarvedPool, "--starved-pool", "A burst from private uplinks to helpers with slow cores"},
+    {Plot::kLostDomain, "--lost-domain", "A failure domain goes in a burst that the helpers' links limit"},
+    {Plot::kMendedDisk, "--mended-disk", "A helper fails just after another's disk has recovered"},
 });
 
 struct Options {

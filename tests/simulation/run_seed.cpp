@@ -10,6 +10,7 @@
 #include "forgotten.hpp"
 #include "full_store.hpp"
 #include "hung_domain.hpp"
+#include "lost_holders.hpp"
 #include "lost_stripe.hpp"
 #include "restores.hpp"
 #include "shared_faults.hpp"
@@ -210,6 +211,8 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kSlowMount) return play_slow_mount(scene);
   if (plot == Plot::kStarvedRanks) return play_starved_ranks(scene);
   if (plot == Plot::kStarvedPool) return play_starved_pool(scene);
+  if (plot == Plot::kLostDomain) return play_lost_domain(scene);
+  if (plot == Plot::kMendedDisk) return play_mended_disk(scene);
   return play(scene, aim, plot);
 }
 

@@ -48,6 +48,8 @@ enum class Plot : uint8_t {
   kFullLink,
   kStarvedRanks,
   kStarvedPool,
+  kLostDomain,
+  kMendedDisk,
 };
 
 // Starts a pool, runs a workload on it through resizes and faults, ends them, and lets the pool settle.

@@ -24,7 +24,8 @@ Placer::Ticket Placer::place(Piece piece, std::function<void(PieceReceipts)> don
   held_bytes_ += job.size = total_size(job.piece.bytes);
   job.receipts.resize(job.piece.keys.size());
   job.began = loop_.now();
-  job.counted = job.piece.from_helper || job.piece.first_copy || !job.piece.parity_of.empty();
+  job.counted =
+      job.piece.from_helper || job.piece.is_urgent || job.piece.first_copy || !job.piece.parity_of.empty();
   if (const std::optional<Piece::Held>& first = job.piece.first_copy) {
     job.receipts = {Receipts{first->receipt}};
     job.holders = job.piece.taken = {first->holder};
@@ -158,7 +159,8 @@ void Placer::pump() {
 void Placer::start_copies() {
   const Instant now = loop_.now();  // Read once, or a pause could end between the two looks at it.
   for (auto& [serial, job] : jobs_) {
-    while (job.lacks_a_copy() && job.not_before <= now && has_room(job.piece.run.id)) start_copy(job);
+    while (job.lacks_a_copy() && job.not_before <= now && (job.piece.is_urgent || has_room(job.piece.run.id)))
+      start_copy(job);
     if (job.lacks_a_copy() && job.not_before > now) wake_at(job.not_before);
   }
 }
@@ -177,9 +179,9 @@ std::optional<ViewEntry> Placer::choose(Job& job) {
   const Instant now = loop_.now();
   const size_t width =
       std::min<uint64_t>(routes_.failures() + 2 + piece.bytes_behind / kPieceBytes, kMostUsed);
-  if (!job.silent.empty()) {
+  if (!job.piece.silent.empty()) {
     std::vector<ViewEntry> avoided = job.taken();
-    avoided.insert(avoided.end(), job.silent.begin(), job.silent.end());
+    avoided.insert(avoided.end(), job.piece.silent.begin(), job.piece.silent.end());
     std::optional<ViewEntry> elsewhere = routes_.for_copy(piece.run, width, avoided, now, true);
     if (elsewhere && !routes_.is_resting(elsewhere->address, now)) return elsewhere;
   }
@@ -242,7 +244,8 @@ void Placer::start_copy(Job& job) {
                          piece.parity_of,
                          piece.parity_checksum,
                          piece.repairs,
-                         piece.parity_row};
+                         piece.parity_row,
+                         piece.is_urgent};
   rpc_.call(
       copy.control, offer,
       {kLongestRest, whole ? piece.bytes : Buffers(), std::bind_front(&Placer::on_progress, this, number)},
@@ -257,7 +260,9 @@ void Placer::send_parts() {
   for (auto& [number, copy] : copies_) {
     for (;;) {
       const PiecePart part{number, copy.flight.sent()};
-      Buffers bytes = copy.flight.next_part(limit - std::min(limit, on_wire), loop_.now());
+      const uint64_t room =
+          limit - std::min(limit, copy.job.piece.is_urgent ? copy.flight.on_wire() : on_wire);
+      Buffers bytes = copy.flight.next_part(room, loop_.now());
       if (bytes.empty()) break;
       on_wire += total_size(bytes);
       rpc_.tell(copy.bulk, part, std::move(bytes));

@@ -29,6 +29,9 @@ struct Piece {
   Buffers bytes;
   Instant since;              // When a rank first sent one of them.
   uint64_t bytes_behind = 0;  // That wait for it. The more there are, the more helpers it may choose from.
+  std::vector<ViewEntry>
+      silent;              // Helpers that were late without a word. It keeps out of their domains if it can.
+  bool is_urgent = false;  // As in OfferPiece. It does not wait for the window.
   // By default one more than the failures that the pool bears, with the packer's and the first copy.
   std::optional<size_t> copies;
   // For a helper's own records.
@@ -105,9 +108,8 @@ class Placer {
     PieceReceipts receipts;
     std::vector<ViewEntry> holders;
     std::vector<uint64_t> disks;
-    std::vector<ViewEntry> silent;  // The last helpers that were late without a word, one for each failure.
-    std::set<Address> unreached;    // Packets to them were lost, or waited in a queue.
-    std::set<Address> tried;        // In vain, from its first outright failure on.
+    std::set<Address> unreached;  // Packets to them were lost, or waited in a queue.
+    std::set<Address> tried;      // In vain, from its first outright failure on.
     std::set<Address> slow_to_fail;
     size_t copies = 0;  // That it needs.
     size_t in_flight = 0;

@@ -132,7 +132,7 @@ void Placer::put_off(Copies::iterator copy, Duration busy_for, std::string reaso
   job.trouble = std::move(reason);
   job.refusals_end.push_back(free);
   if (job.refusals_end.size() <= routes_.failures()) return;
-  job.silent.clear();  // The other domains are busy.
+  job.piece.silent.clear();  // The other domains are busy.
   job.not_before = std::ranges::min(std::exchange(job.refusals_end, {}));
 }
 

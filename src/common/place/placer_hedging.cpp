@@ -110,8 +110,8 @@ void Placer::check(uint64_t number) {
 void Placer::hedge(Copies::iterator found, Instant now) {
   auto& [number, copy] = *found;
   Job& job = copy.job;
-  if (!copy.flight.is_granted()) job.silent.push_back({copy.to, copy.domain});
-  if (job.silent.size() > routes_.failures()) job.silent.erase(job.silent.begin());
+  if (!copy.flight.is_granted()) job.piece.silent.push_back({copy.to, copy.domain});
+  if (job.piece.silent.size() > routes_.failures()) job.piece.silent.erase(job.piece.silent.begin());
   if (rpc_.is_stuck(copy.control, kLeastLate) || rpc_.is_stuck(copy.bulk, kLeastLate) ||
       meets_a_queue(copy, now))
     job.unreached.insert(copy.to);

@@ -136,6 +136,15 @@ Address Routes::for_call(const RunShape& run, size_t skip, const std::vector<Add
 
 bool Routes::is_resting(const Address& helper, Instant now) const { return known(helper).rests_until > now; }
 
+std::vector<ViewEntry> Routes::entries_of(const Holders& holders) const {
+  std::vector<ViewEntry> entries;
+  for (const Incarnation holder : holders) {
+    const auto entry = std::ranges::find(view_.helpers, static_cast<uint32_t>(holder), &ViewEntry::life);
+    if (entry != view_.helpers.end()) entries.push_back(*entry);
+  }
+  return entries;
+}
+
 bool Routes::has_too_few_well(Instant now) const {
   const auto is_well = [&](const ViewEntry& helper) { return !is_resting(helper.address, now); };
   return std::cmp_less_equal(std::ranges::count_if(view_.helpers, is_well), failures());

@@ -58,7 +58,8 @@ class Routes {
   [[nodiscard]] bool is_in_view(const Address& helper) const {
     return std::ranges::count(view_.helpers, helper, &ViewEntry::address) > 0;
   }
-  [[nodiscard]] bool has_too_few_well(Instant now) const;  // For a block's copies.
+  [[nodiscard]] std::vector<ViewEntry> entries_of(const Holders& holders) const;  // Those that are in view.
+  [[nodiscard]] bool has_too_few_well(Instant now) const;                         // For a block's copies.
   // How many records a stripe should have: it leaves a domain that is well for each parity, and one to hedge
   // to.
   [[nodiscard]] size_t stripe_width(Instant now) const;

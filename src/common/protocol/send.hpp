@@ -121,8 +121,9 @@ struct OfferPiece {
   uint64_t parity_checksum = 0;
   bool repairs = false;  // Its records are saved already, so it may use the room that is kept for repairs.
   uint32_t parity_row = 0;
+  bool is_urgent = false;  // A rank is in doubt until it is placed.
   MSGPACK_DEFINE(piece, step, records, raw, waited_ms, counts, from_helper, stripe, parity_checksum, repairs,
-                 parity_row)
+                 parity_row, is_urgent)
 };
 
 // On the bulk link. The payload is the piece's next bytes.
@@ -156,7 +157,7 @@ struct Staged {
   std::optional<Binding> binding;  // Empty if the step is published already.
   Holders holders;
   uint64_t signature = 0;   // The proposer's, on those and the block's name.
-  uint32_t prepare_ms = 0;  // As the uplink saw it, which tells how long a commit may take.
+  uint32_t prepare_ms = 0;  // The uplink's slowest of late, which tells how long a commit may take.
   MSGPACK_DEFINE(binding, holders, signature, prepare_ms)
 };
 
@@ -190,14 +191,16 @@ struct Saved {
 };
 
 // The only message that can save a block, and only a rank can cause it. Any helper takes it, any number of
-// times. With no binding it only compares the digest with the published step's.
+// times. With no binding it only compares the digest with the published step's. kNotFound for one block: its
+// vote is decided, but its holders are late to show that they still have it.
 struct CommitBlocks {
   static constexpr uint16_t kType = 8;
   struct Block {
     RecordKey key;
     Staged staged;
-    uint32_t waited_ms = 0;  // Since its rank first sent it.
-    MSGPACK_DEFINE(key, staged, waited_ms)
+    uint32_t waited_ms = 0;   // Since its rank first sent it.
+    bool is_decided = false;  // As its rank has heard. So only the holders are asked, and have longer.
+    MSGPACK_DEFINE(key, staged, waited_ms, is_decided)
   };
   using Outcome = Saved;
   using Reply = BatchAnswer<Saved>;

@@ -149,7 +149,7 @@ Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks
   co_return outcomes;
 }
 
-// All holders may have gone since they gave their receipts. The rank then stays in doubt, and stages again.
+// All holders may have gone since they gave their receipts, or even since the vote began.
 Task<> CommitDesk::confirm_holders(const StepName& step, const std::vector<Proposal>& proposals,
                                    Decisions& decisions, Instant came, Instant deadline) {
   std::vector<size_t> positions;
@@ -157,13 +157,16 @@ Task<> CommitDesk::confirm_holders(const StepName& step, const std::vector<Propo
   for (size_t i = 0; i < proposals.size(); ++i) {
     if (!decisions[i] || decisions[i]->kind == Decision::Kind::kPublished || proposals[i].holders.empty())
       continue;
+    if (decisions[i]->binding.digest != proposals[i].own) continue;  // A conflict.
     positions.push_back(i);
     blocks.push_back({{proposals[i].slot, *proposals[i].own}, proposals[i].holders});
   }
   const std::vector<bool> confirmed =
       co_await confirm_blocks(node_, presence_, step, std::move(blocks), came, deadline);
   for (size_t i = 0; i < positions.size(); ++i) {
-    if (!confirmed[i]) decisions[positions[i]] = fail(Code::kTimeout, "no holder of the block answers");
+    if (confirmed[i]) continue;
+    node_.count("holders_late_for_a_commit");
+    decisions[positions[i]] = fail(Code::kNotFound, "no holder of the block answers");
   }
 }
 
@@ -171,16 +174,26 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
   const StepName& step = request.step;
   const Instant came = node_.loop.now();
   std::vector<Proposal> proposals;
-  for (const auto& [key, staged, waited_ms] : request.blocks) {
+  for (const auto& [key, staged, waited_ms, is_decided] : request.blocks) {
     if (staged.binding && signer_.is_genuine(step, key, staged))
       proposals.push_back({key.slot, key.digest, true, staged.holders, staged.binding});
     if (!staged.binding && run->closed()) proposals.push_back({.slot = key.slot});
   }
-  const Instant deadline = came + kAnswerBy - kQueueSlack;
-  for (const Proposal& proposal : proposals) {
-    for (const Incarnation holder : proposal.holders) presence_.ask(holder);
+  Instant deadline = came + kAnswerBy - kQueueSlack;
+  Decisions decisions;
+  // A rank that claims a vote falsely deceives only itself.
+  const auto is_decided = [](const CommitBlocks::Block& block) {
+    return block.is_decided && block.staged.binding;
+  };
+  if (std::ranges::all_of(request.blocks, is_decided)) {
+    for (const Proposal& proposal : proposals)
+      decisions.emplace_back(Decision{Decision::Kind::kChosen, *proposal.binding});
+  } else {
+    decisions = co_await propose(run, step, proposals, deadline);
+    // A rank must hear of late holders while it still has the time to place its block again. Where the
+    // vote was slow, so are sound holders.
+    deadline = std::min(deadline, node_.loop.now() + std::max(kLeastLate, node_.loop.now() - came));
   }
-  Decisions decisions = co_await propose(run, step, proposals, deadline);
   co_await confirm_holders(step, proposals, decisions, came, deadline);
 
   Outcomes<CommitBlocks> outcomes;

@@ -46,20 +46,31 @@ bool Presence::is_lasting(const Sighting& sighting) const {
   return sighting.answer && node_.rpc.is_open(sighting.link);
 }
 
-void Presence::ask(Incarnation incarnation) {
+void Presence::ask(Incarnation incarnation, Instant since) {
   const HelperEntry* helper = node_.directory.helper(incarnation);
   if (helper == nullptr) return;
   Sighting& sighting = sightings_[incarnation];
-  const bool is_recent = sighting.link != 0 && node_.loop.now() - sighting.asked < kLookInterval;
-  if ((is_recent && (is_lasting(sighting) || !sighting.answer)) || std::exchange(sighting.is_asked, true))
+  const bool has_just_failed =
+      sighting.link != 0 && !sighting.answer && node_.loop.now() - sighting.asked < kLookInterval;
+  std::multiset<Instant>& unanswered = sighting.unanswered;
+  const bool is_asked = !unanswered.empty() && (*unanswered.rbegin() >= since || is_overdue(incarnation));
+  if (has_just_failed || is_asked || unanswered.size() == kCallsAtOnce || answer_since(incarnation, since))
     return;
-  scope_.spawn(question(incarnation, node_.peers.link(helper->identity.address)));
+  const Instant asked = *unanswered.insert(node_.loop.now());
+  scope_.spawn(question(incarnation, node_.peers.link(helper->identity.address), asked));
+}
+
+bool Presence::is_overdue(Incarnation helper) const {
+  const auto found = sightings_.find(helper);
+  if (found == sightings_.end()) return node_.directory.helper(helper) == nullptr;
+  const Sighting& last = found->second;
+  return (last.link != 0 && !last.answer) ||
+         (!last.unanswered.empty() && node_.loop.now() - *last.unanswered.begin() >= kLeastLate);
 }
 
 // It waits in two parts, so that a helper which was itself held up reads its links before it suspects
 // another.
-Task<> Presence::question(Incarnation helper, LinkId link) {
-  const Instant asked = node_.loop.now();
+Task<> Presence::question(Incarnation helper, LinkId link, Instant asked) {
   const Inbox<Result<AreYouThere::Reply>> answers =
       node_.rpc.ask(link, AreYouThere{helper}, kPresencePatience);
   std::optional<Result<AreYouThere::Reply>> answer = co_await answers.within(kSuspectAfter - kLookInterval);
@@ -72,7 +83,10 @@ Task<> Presence::question(Incarnation helper, LinkId link) {
   if (!*answer && answer->error().code == Code::kTimeout) node_.peers.reset_if_dead(link, kPresencePatience);
   if (!sightings_.contains(helper)) co_return;
   if (!*answer && node_.loop.now() >= sightings_[helper].suspected_until) on_doubt();
-  Sighting& sighting = sightings_[helper] = {link, asked, node_.loop.now() - asked};
+  Sighting& sighting = sightings_[helper];
+  sighting.unanswered.extract(asked);
+  if (asked < sighting.asked) co_return news_.notify();  // A later question has ended first.
+  sighting = {.link = link, .asked = asked, .unanswered = std::move(sighting.unanswered)};
   if (*answer) sighting.answer = **answer;
   if (!*answer)
     sighting.suspected_until = node_.loop.now() + kPresencePatience;  // It bridges to the next question.
@@ -83,7 +97,7 @@ std::optional<bool> Presence::is_there(Incarnation incarnation) {
   if (if_up(node_.directory, incarnation) == nullptr) return false;
   const Sighting& sighting = sightings_[incarnation];
   if (is_lasting(sighting) && node_.loop.now() - sighting.asked < kAskAfter) return true;
-  ask(incarnation);
+  if (sighting.unanswered.empty()) ask(incarnation, node_.loop.now());
   if (node_.loop.now() < sighting.suspected_until) return false;
   return is_lasting(sighting) ? std::optional(true) : std::nullopt;
 }
@@ -93,11 +107,6 @@ std::optional<AreYouThere::Reply> Presence::answer_since(Incarnation helper, Ins
   if (found == sightings_.end() || !is_lasting(found->second) || found->second.asked < since)
     return std::nullopt;
   return found->second.answer;
-}
-
-bool Presence::is_worth_asking_again(Incarnation helper, Instant when) const {
-  const Sighting& last = sightings_.at(helper);
-  return when - last.asked > kLookInterval + 2 * kLateFactor * last.took;
 }
 
 }  // namespace tp

@@ -2,6 +2,8 @@
 // incarnation has the same disk, and drops nothing that is not safe elsewhere.
 #pragma once
 
+#include <set>
+
 #include "helper/hold/messages.hpp"
 #include "helper/node/node.hpp"
 
@@ -17,10 +19,11 @@ class Presence {
 
   // Its answer to a question that was put at `since` or later, on a link that is still open.
   [[nodiscard]] std::optional<AreYouThere::Reply> answer_since(Incarnation helper, Instant since) const;
-  // True if its last answer was so quick, and so long before `when`, that asking again costs little.
-  [[nodiscard]] bool is_worth_asking_again(Incarnation helper, Instant when) const;
-  // Unless it has only just been asked.
-  void ask(Incarnation helper);
+  // Gets such an answer on its way, unless it is there. A helper has only a few questions at a time, whose
+  // answers serve all who wait, so call it again at each news.
+  void ask(Incarnation helper, Instant since);
+  // True if its last question has failed, or one is late.
+  [[nodiscard]] bool is_overdue(Incarnation helper) const;
   // True only if this helper has seen it leave.
   [[nodiscard]] bool has_drained(Incarnation helper) const {
     return drained_.contains(helper) && node_.directory.helper(helper) == nullptr;
@@ -35,15 +38,14 @@ class Presence {
   struct Sighting {
     LinkId link = 0;
     Instant asked;  // The last question that was answered or has failed.
-    Duration took{0};
     std::optional<AreYouThere::Reply> answer;
     Instant suspected_until;
-    bool is_asked = false;
+    std::multiset<Instant> unanswered;  // When they were asked.
   };
 
   void note_helpers();
   [[nodiscard]] bool is_lasting(const Sighting& sighting) const;
-  Task<> question(Incarnation helper, LinkId link);
+  Task<> question(Incarnation helper, LinkId link, Instant asked);
 
   Node& node_;
   std::map<Incarnation, Sighting> sightings_;

@@ -16,7 +16,7 @@ class Confirmation {
       look();
       const Instant now = node_.loop.now();
       const auto count = static_cast<size_t>(std::ranges::count(confirmed_, true));
-      // Where the vote was slow, so are sound holders, and giving up on them would only repeat the vote.
+      // Where the vote or other holders were slow, so are sound ones.
       if (count > 0) deadline = std::min(deadline, now + std::max(kLeastLate, kLateFactor * (now - came_)));
       if (count == blocks_.size() || now >= deadline) co_return confirmed_;
       if (!std::exchange(listens, true)) scope_.spawn(listen());
@@ -32,10 +32,8 @@ class Confirmation {
     }
   }
 
-  // One from early in the vote counts only if the holder is slow, so that another would delay the commit.
   [[nodiscard]] std::optional<AreYouThere::Reply> answer_of(Incarnation holder) const {
-    const std::optional<AreYouThere::Reply> answer = presence_.answer_since(holder, since_);
-    return answer && presence_.is_worth_asking_again(holder, began_) ? std::nullopt : answer;
+    return presence_.answer_since(holder, began_);
   }
 
   // Any holder but the first may have only parity.
@@ -52,12 +50,13 @@ class Confirmation {
     for (size_t i = 0; i < blocks_.size(); ++i) {
       confirmed_[i] = confirmed_[i] || is_vouched_for(blocks_[i].holders);
       if (confirmed_[i]) continue;
-      for (const Incarnation holder : blocks_[i].holders) {
-        if (!answer_of(holder)) {
-          presence_.ask(holder);
-        } else if (first_holders_are_late && !being_asked_.contains(holder)) {
+      const Holders& holders = blocks_[i].holders;
+      const bool first_is_overdue = presence_.is_overdue(holders.front());
+      for (const Incarnation holder : holders) {
+        presence_.ask(holder, began_);
+        if (holder == holders.front() || being_asked_.contains(holder)) continue;
+        if (answer_of(holder) ? first_holders_are_late : first_is_overdue && !presence_.is_overdue(holder))
           of_parity[holder].push_back(i);
-        }
       }
     }
     for (auto& [holder, positions] : of_parity) scope_.spawn(ask_for(holder, std::move(positions)));
@@ -85,7 +84,6 @@ class Confirmation {
   std::vector<bool> confirmed_ = std::vector<bool>(blocks_.size());
   Instant came_;
   Instant began_ = node_.loop.now();
-  Instant since_ = std::max(came_, began_ - kMostLate) - kLookInterval;
   std::set<Incarnation> being_asked_;
   Bell changed_{node_.loop};
   Scope scope_;
@@ -96,7 +94,7 @@ bool can_give(Presence& presence, const Holdings& holdings, const Stripes& strip
   const std::vector<HeldRef> records = holdings.find(step, {&key, 1});
   if (std::ranges::any_of(records, &Held::is_on_disk)) return true;
   const auto answers = [&](Incarnation helper) {
-    presence.ask(helper);
+    presence.ask(helper, since);
     return presence.answer_since(helper, since).has_value();
   };
   const auto is_away = [&](const HeldStripe::Member& member) {
@@ -125,7 +123,7 @@ Task<std::vector<bool>> confirm_blocks(Node& node, Presence& presence, StepName 
 
 Task<> answer_can_give(Node& node, Presence& presence, const Holdings& holdings, const Stripes& stripes,
                        CanYouGive question, Caller caller) {
-  const Instant since = node.loop.now() - kLookInterval;
+  const Instant since = node.loop.now();
   std::vector<bool> given(question.keys.size());
   for (Instant deadline = node.loop.now() + kMostLate;;) {
     for (size_t i = 0; i < given.size(); ++i)

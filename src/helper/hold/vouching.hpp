@@ -8,9 +8,9 @@
 
 namespace tp {
 
-// For each block, whether one of its holders has drained, or shows now that it can give the block. Once some
-// are confirmed, the others get only a little longer, and all have until the deadline at most. Answers count
-// from when the commit `came`, unless its vote was long.
+// For each block, whether one of its holders has drained, or shows that it can give the block. Only questions
+// that leave after this call count. Once some blocks are confirmed, the others get a few times as long as has
+// passed since the commit `came`, and all have until the deadline at most.
 Task<std::vector<bool>> confirm_blocks(Node& node, Presence& presence, StepName step,
                                        std::vector<HeldBlock> blocks, Instant came, Instant deadline);
 

@@ -40,7 +40,7 @@ void Credit::ask(uint64_t id, Request request) {
 // a user a share for each of their senders.
 bool Credit::may_pass(const Request& request) const {
   const bool is_small = request.step_bytes > 0 && request.step_bytes <= kLeastCredit;
-  return passing_ < kPieceBytes && (is_small || queue_.is_overtaken(request.user));
+  return passing_ < kPieceBytes && (is_small || request.is_urgent || queue_.is_overtaken(request.user));
 }
 
 std::optional<uint64_t> Credit::next() const {

@@ -20,6 +20,7 @@ class Credit {
     bool is_raw = false;
     bool goes_first = false;  // Another helper's own credit may depend on it.
     std::string user;         // The run's owner.
+    bool is_urgent = false;   // As in OfferPiece.
   };
   // One of the first two is called for each request, unless it is dropped first.
   struct Hooks {

@@ -144,7 +144,8 @@ void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffe
                           .bytes = arrival->size() + kMessageBytes,
                           .is_raw = !offer.raw.empty(),
                           .goes_first = !*run,
-                          .user = node_.directory.owner_of(offer.step.run)};
+                          .user = node_.directory.owner_of(offer.step.run),
+                          .is_urgent = offer.is_urgent};
   offered_bytes_[request.user] += arrival->size();
   if (const RunRef known = node_.directory.run(offer.step.run))
     request.step_bytes = arrival->step_bytes(known->declaration);

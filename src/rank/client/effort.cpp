@@ -36,6 +36,13 @@ Task<Result<Staged>> Effort::stage(const OutgoingBlock& block, bool prefers_raw,
   co_return fail(Error{Code::kUnavailable, reason_});
 }
 
+Task<Result<Staged>> Effort::place_again(const OutgoingBlock& block, Holders late, Instant deadline) {
+  replaces_ = std::move(late);
+  answer_.reset();
+  has_turn_ = true;
+  return stage(block, false, deadline);
+}
+
 bool Effort::needs_turn(const OutgoingBlock& block) {
   return !has_turn_ && line_.lacks_cores() && !line_.falls_back() &&
          run_.raw_bytes(block.slot, block.box) > kChunkBytes;
@@ -77,8 +84,8 @@ void Effort::submit(const OutgoingBlock& block, bool is_raw) {
   turn_asked_.reset();
   const uint64_t bytes =
       is_raw ? run_.raw_bytes(block.slot, with_rim(block.box, block.rim)) : total_size(record_);
-  const Submit request{ticket_, {run_.id, block.step},      block.raw(), is_raw,
-                       bytes,   as_ms(loop_.now() - since_)};
+  const Submit request{ticket_, {run_.id, block.step},       block.raw(), is_raw,
+                       bytes,   as_ms(loop_.now() - since_), replaces_};
   Buffers payload;
   if (bytes <= kChunkBytes) payload = is_raw ? raw_values(block) : record_;
   supplied_bytes_ = total_size(payload);

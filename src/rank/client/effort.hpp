@@ -25,6 +25,9 @@ class Effort : public std::enable_shared_from_this<Effort> {
 
   // One attempt. An error that is not final says why the block waits. The block is read only meanwhile.
   Task<Result<Staged>> stage(const OutgoingBlock& block, bool prefers_raw, Instant deadline);
+  // Gives a block whose vote is decided other holders than these. The rank compresses it, so that few bytes
+  // must go. Its STAGED is of no further use.
+  Task<Result<Staged>> place_again(const OutgoingBlock& block, Holders late, Instant deadline);
 
   void on_fetch();
   // Nothing waits for it: a fetch gets the record as it is by then.
@@ -66,6 +69,7 @@ class Effort : public std::enable_shared_from_this<Effort> {
   bool is_raw_ = false;
   bool is_fetched_ = false;  // And the raw values have yet to be sent.
   std::optional<Result<Staged>> answer_;
+  Holders replaces_;
   std::string reason_ = "the block is on its way";
   Bell changed_;
   Scope scope_;

@@ -29,9 +29,12 @@ struct RunState {
 // A lost part cannot be sent again: only the program has its values.
 bool ends_the_send(const Error& error) { return error.permanent() || error.code == Code::kCorrupt; }
 
-// Whether a commit risks running past the attempt's end, and a new attempt would give it much longer.
-bool is_too_late(const Staged& staged, Duration spent) {
-  return staged.binding && spent > kMostLate && spent + 2 * kLateFactor * staged.prepare_ms * 1ms > kAnswerBy;
+// Whether a commit risks running past the attempt's end, and a new attempt would give it much longer. A block
+// that has had BUSY before waits in a long queue, and one more costs it nothing.
+bool is_too_late(const Staged& staged, Duration spent, bool is_retry) {
+  const Duration past_a_fault = kMostLate + 2 * kLateFactor * staged.prepare_ms * 1ms;
+  return staged.binding &&
+         (is_retry ? spent > kLeastLate : spent > kMostLate && spent + past_a_fault > kAnswerBy);
 }
 
 }  // namespace
@@ -156,7 +159,7 @@ class Session::State {
     if (staged) {
       const Commit request{{run.declaration.id, part.step},
                            {{part.slot, part.digest}, *staged, as_ms(loop_.now() - effort->since())}};
-      const Result<Saved> saved = co_await commit(run, *effort, request, called + kAnswerBy);
+      const Result<Saved> saved = co_await commit(run, *effort, part, request, called + kAnswerBy);
       if (!saved && !is_final(saved.error())) co_return SendReport{Outcome::kBusy, saved.error().message};
       if (!saved) staged = fail(saved.error());
     }
@@ -230,7 +233,8 @@ class Session::State {
       Result<Staged> staged = co_await staging;
       // BUSY costs only another call, which commits at once and has all its time for that. A call with other
       // values, or a late one, must stage again, so no block is put off twice.
-      if (staged && !was_staged && history.may_refuse(block) && is_too_late(*staged, loop_.now() - called) &&
+      if (staged && !was_staged && history.may_refuse(block) &&
+          is_too_late(*staged, loop_.now() - called, effort->since() < called) &&
           run.put_off.insert(block.key()).second) {
         staged = fail(Code::kUnavailable, "the ledger is slow, so the next attempt will commit");
       }
@@ -253,7 +257,7 @@ class Session::State {
     if (!resumes && !request.block.staged.binding) history.note_published(block.step + 1);
     std::shared_ptr<void> in_progress =
         block.step < history.published() ? nullptr : history.begin_commit(block);
-    const Result<Saved> saved = co_await commit(run, *effort, request, called + kAnswerBy);
+    const Result<Saved> saved = co_await commit(run, *effort, block, request, called + kAnswerBy);
     if (saved) {
       history.note_saved(block);
       history.note_published(saved->published);
@@ -274,7 +278,7 @@ class Session::State {
   // A closed run takes no block, but knows those that it has. A commit with no binding only asks.
   Task<Result<SendReport>> compare(RunState& run, EffortRef effort, const OutgoingBlock& block,
                                    const Commit& request, Instant deadline) {
-    const Result<Saved> saved = co_await commit(run, *effort, request, deadline);
+    const Result<Saved> saved = co_await commit(run, *effort, block, request, deadline);
     if (saved) run.history.note_saved(block);
     if (saved) co_return SendReport{Outcome::kSaved, {}};
     if (is_final(saved.error())) co_return fail(saved.error());
@@ -297,7 +301,9 @@ class Session::State {
   // An error that is not final leaves the block in doubt. A commit that is only slow has most often gone
   // through, so a retry waits on for it. Whatever its answer, the block is then staged anew, since the faults
   // that held it up may have taken its holders.
-  Task<Result<Saved>> commit(const RunState& run, Effort& effort, const Commit& request, Instant deadline) {
+  Task<Result<Saved>> commit(const RunState& run, Effort& effort, const OutgoingBlock& block, Commit request,
+                             Instant deadline) {
+    Scope placing;
     const bool resumes = effort.commit.has_value();
     Result<Saved> saved = fail(Code::kTimeout, "no helper answered the commit");
     for (uint32_t failures = 0; loop_.now() < deadline; ++failures) {
@@ -307,9 +313,19 @@ class Session::State {
       effort.commit.reset();
       saved = std::move(*answer);
       if (saved || is_final(saved.error()) || resumes) break;
+      if (saved.error().code == Code::kNotFound && !std::exchange(request.block.is_decided, true))
+        placing.spawn(replace_holders(effort, block, request.block.staged.holders, deadline));
       co_await sleep(loop_, std::min(pause_after(failures), deadline - loop_.now()));
     }
     co_return saved;
+  }
+
+  // The vote stands, so fresh receipts are all that SAVED lacks. They race with the late holders' answers,
+  // which cost no bytes and so have a start if there is time.
+  Task<> replace_holders(Effort& effort, const OutgoingBlock& block, Holders late, Instant deadline) {
+    co_await sleep(loop_, std::min(kMostLate, deadline - kIdleTime - loop_.now()));
+    const Result<Staged> placed = co_await effort.place_again(block, std::move(late), deadline);
+    if (placed) (effort.commit ? *effort.commit : effort.commit.emplace(loop_)).push(Saved());
   }
 
   // The uplink keeps trying until the timeout, so an earlier failure is the uplink's own.

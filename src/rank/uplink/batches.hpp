@@ -15,12 +15,14 @@ class Batches {
 
   Batches(Loop& loop, PoolCalls& calls) : loop_(loop), calls_(calls) {}
 
-  // One try, of up to kMemory once its batch has left.
-  Inbox<Outcome> ask(const RunShape& run, StepIndex step, typename Request::Block block) {
+  // One try, of up to kMemory once its batch has left. Blocks that are known to be slow share no batch with
+  // others.
+  Inbox<Outcome> ask(const RunShape& run, StepIndex step, typename Request::Block block,
+                     bool is_slow = false) {
     const Inbox<Outcome> outcome(loop_);
-    Lane& lane = lanes_[{run.id, step}];
+    Lane& lane = lanes_[{{run.id, step}, is_slow}];
     lane.waiting.push_back({std::move(block), outcome});
-    if (lane.callers < kCopies && !lane.gathering) scope_.spawn(run_caller(run, step, lane));
+    if (lane.callers < kCopies && !lane.gathering) scope_.spawn(run_caller(run, step, is_slow, lane));
     return outcome;
   }
 
@@ -39,7 +41,7 @@ class Batches {
     bool gathering = false;
   };
 
-  Task<> run_caller(RunShape run, StepIndex step, Lane& lane) {
+  Task<> run_caller(RunShape run, StepIndex step, bool is_slow, Lane& lane) {
     ++lane.callers;
     lane.gathering = true;
     co_await sleep(loop_, 0ms);  // For the blocks that this turn of the loop brings.
@@ -51,7 +53,7 @@ class Batches {
       scope_.spawn(send(run, serialize(request), outcomes, answered));
       co_await answered.within(kLongestTurn);
     }
-    if (--lane.callers == 0) lanes_.erase({run.id, step});
+    if (--lane.callers == 0) lanes_.erase({{run.id, step}, is_slow});
   }
 
   Task<> send(RunShape run, std::string request, std::vector<Inbox<Outcome>> outcomes, Bell answered) {
@@ -94,7 +96,7 @@ class Batches {
 
   Loop& loop_;
   PoolCalls& calls_;
-  std::map<StepName, Lane> lanes_;
+  std::map<std::pair<StepName, bool>, Lane> lanes_;
   Address shunned_;  // It has left some blocks undecided, and another helper may do better.
   Instant shunned_until_;
   Scope scope_;

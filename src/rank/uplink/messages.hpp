@@ -60,7 +60,10 @@ struct Submit {
   bool is_raw = false;  // Or else the bytes are a record.
   uint64_t bytes = 0;
   uint32_t waited_ms = 0;
-  MSGPACK_DEFINE(ticket, step, block, is_raw, bytes, waited_ms)
+  // The late holders of a block whose vote is decided. It goes first, and is answered as soon as it is
+  // placed.
+  Holders replaces;
+  MSGPACK_DEFINE(ticket, step, block, is_raw, bytes, waited_ms, replaces)
 };
 
 // To the rank.

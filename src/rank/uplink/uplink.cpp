@@ -171,7 +171,9 @@ void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer
             to_ranks_.tell(link, Shrink{ticket, has_left});
           },
       .heard = loop_.now(),
-      .leaves_by = loop_.now() + (begins_step ? arrivals_.note_first_block(request.step, loop_.now()) : 0ms)};
+      .leaves_by = loop_.now() + (begins_step ? arrivals_.note_first_block(request.step, loop_.now()) : 0ms),
+      .is_decided = !request.replaces.empty(),
+      .silent = routes_.entries_of(request.replaces)};
   const auto [place, is_new] = rank.blocks.try_emplace(request.ticket, *this, std::move(block), caller);
   if (!is_new) return caller.refuse({Code::kInvalid, "the ticket is in use"});
   Submitted& submitted = place->second;
@@ -228,6 +230,7 @@ Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
     waitlist_.settle(block);
     room_.ring();  // A stripe has let go of its bytes.
     if (!receipts) co_return fail(receipts.error());
+    if (block.is_decided) co_return Staged();
     const Instant placed = loop_.now();
     const PrepareBlocks::Block claim{{block.raw.slot, block.raw.digest}, *receipts};
     submitted.ledger_trouble = kLedgerIsAsked;
@@ -235,7 +238,7 @@ Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
       const Duration age = loop_.now() - placed;
       const Inbox<Result<Staged>> preparing = prepares_.ask(block.run, block.step, claim);
       Result<Staged> staged = co_await preparing;
-      if (staged) staged->prepare_ms = as_ms(loop_.now() - placed - age);
+      if (staged) staged->prepare_ms = as_ms(slowest_prepare(loop_.now() - placed - age));
       if (staged && staged->binding && age > kStagedLasts) break;  // Its holders may have gone since.
       if (!staged && staged.error().code == Code::kNotFound) {
         routes_.note_failures(receipts->size());
@@ -248,10 +251,18 @@ Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
   }
 }
 
+// On full links their times scatter, and a commit may meet the longest queue.
+Duration Uplink::slowest_prepare(Duration latest) {
+  auto& [took, when] = slowest_prepare_;
+  if (latest >= took || loop_.now() - when >= kIdleTime) slowest_prepare_ = {latest, loop_.now()};
+  return took;
+}
+
 Task<Result<Saved>> Uplink::commit(Commit request, LinkId link) {
   const DeclarationRef run = attached(link, request.step.run);
   if (!run) co_return fail(unattached());
-  const Inbox<Result<Saved>> committing = commits_.ask(shape_of(*run), request.step.step, request.block);
+  const Inbox<Result<Saved>> committing =
+      commits_.ask(shape_of(*run), request.step.step, request.block, request.block.is_decided);
   const auto wait = committing_.emplace(run->id, loop_.now() - request.block.waited_ms * 1ms);
   Result<Saved> saved = co_await committing;
   committing_.erase(wait);

@@ -67,6 +67,7 @@ class Uplink {
   Rank& note_call(LinkId link);
   Task<> stage(Submitted& submitted, uint64_t ticket);
   Task<Result<Staged>> place_and_prepare(Submitted& submitted);
+  Duration slowest_prepare(Duration latest);
   Task<Result<Saved>> commit(Commit request, LinkId link);
   Task<Result<bool>> await_turn(AskTurn request, LinkId link);
   Task<Result<Joined>> join(Join request, LinkId link);
@@ -108,6 +109,7 @@ class Uplink {
   LinkId last_beaten_ = 0;
   Instant beat_overdue_ = Instant::max();
   uint64_t last_serial_ = 0;
+  std::pair<Duration, Instant> slowest_prepare_;  // Of the last second, and when it ended.
   std::map<std::tuple<RunId, Instant, uint64_t>, const Submitted*> by_age_;
   std::multiset<std::pair<RunId, Instant>> committing_;  // With the start of each block's wait.
   std::map<LinkId, Rank> ranks_;

@@ -40,7 +40,7 @@ uint64_t Waitlist::unsent_bytes(const Block& block) const {
 
 uint64_t Waitlist::striped_size(const Block& block) const {
   const bool fits = block.size >= least_striped_bytes_ && block.size <= kMaxStripeBodyBytes;
-  return fits && !block.is_raw ? block.size : 0;
+  return fits && !block.is_raw && !block.is_decided ? block.size : 0;
 }
 
 // The block is in none of the three queues, whose order depends on its size.
@@ -176,8 +176,8 @@ void Waitlist::pump() {
   while (has_view_) {
     Run* next = nullptr;
     for (auto& [id, run] : runs_) {
-      if (run.ready.empty() || run.leaves_by != Instant()) continue;
-      if ((next == nullptr || run.last_turn < next->last_turn) && placer_.wants(id)) next = &run;
+      if (run.ready.empty() || (next != nullptr && next->last_turn <= run.last_turn)) continue;
+      if ((*run.ready.begin())->is_decided || (run.leaves_by == Instant() && placer_.wants(id))) next = &run;
     }
     if (next == nullptr) break;
     if (!send_in_stripe(*next)) send_piece(*next);
@@ -284,7 +284,9 @@ void Waitlist::send_piece(Run& run) {
   uint64_t size = 0;
   const bool has_stripes = placer_.stripe_width() >= kLeastStripeRecords;
   for (Block* block : run.ready) {
-    if (block->step != first.step || blocks.size() == kMaxBatchBlocks) break;
+    if (block->step != first.step || block->is_decided != first.is_decided ||
+        blocks.size() == kMaxBatchBlocks)
+      break;
     if (!blocks.empty() && size + block->size > kPieceBytes) break;
     if (!blocks.empty() && has_stripes && block->striped_size > 0) break;
     if (block->is_raw != first.is_raw || !slots.insert(block->raw.slot).second) continue;
@@ -302,7 +304,11 @@ void Waitlist::send_piece(Run& run) {
 
 Piece Waitlist::take_piece(Run& run, std::span<Block* const> blocks) {
   const Block& first = *blocks.front();
-  Piece piece{.run = first.run, .step = first.step, .since = first.since};
+  Piece piece{.run = first.run,
+              .step = first.step,
+              .since = first.since,
+              .silent = first.silent,
+              .is_urgent = first.is_decided};
   if (first.is_raw) piece.copies = 1;
   for (Block* block : blocks) {
     take_out(run, *block);
@@ -327,7 +333,7 @@ void Waitlist::fetch_ahead(Run& run, uint64_t& held) {
     if (is_wary_ && (silent.contains(block.rank) || loop_.now() - block.heard >= 2 * kBeat)) continue;
     // A lower step must not wait for room that later ones have taken.
     const bool is_first = run.ready.empty() ? ahead == 0 : block.step < (*run.ready.begin())->step;
-    if (ahead >= enough && !is_first) break;
+    if (ahead >= enough && !is_first && !block.is_decided) break;
     run.fetching.insert(run.unfetched.extract(&block));
     block.fetched = loop_.now() - (silent.contains(block.rank) ? kCreditLife : 0ms);
     const uint64_t room = has_lapsed(block) ? 0 : block.size;

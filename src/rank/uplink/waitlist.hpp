@@ -27,7 +27,9 @@ class Waitlist {
     std::function<void()> fetch;                                           // Asks its rank for the bytes.
     std::function<void(bool has_left)> shrink = [](bool /*has_left*/) {};  // Asks it for fewer.
     Instant heard;                                                         // When its rank last showed life.
-    Instant leaves_by;  // Until then, a small one waits for company.
+    Instant leaves_by;        // Until then, a small one waits for company.
+    bool is_decided = false;  // So its rank is in doubt until it is placed. It goes first, and in no stripe.
+    std::vector<ViewEntry> silent;  // As in Piece.
 
     // The Waitlist's own.
     std::optional<Inbox<Result<Receipts>>> placed;
@@ -65,8 +67,8 @@ class Waitlist {
   struct Earlier {
     using is_transparent = void;
     bool operator()(const Block* a, const Block* b) const {
-      return std::tie(a->step, a->striped_size, a->since, a->serial) <
-             std::tie(b->step, b->striped_size, b->since, b->serial);
+      return std::tie(a->step, b->is_decided, a->striped_size, a->since, a->serial) <
+             std::tie(b->step, a->is_decided, b->striped_size, b->since, b->serial);
     }
   };
   using Blocks = std::set<Block*, Earlier>;
