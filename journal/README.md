@@ -112,6 +112,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 ## Compression
 
 - [Codec](codec.md)
+- [Every mark of "no data" counts, wherever cells are measured](marks-of-no-data.md)
 - [The lattice coding](lattice-coding.md)
 - [Interpolation, and what `best` picks](interpolation-coding.md)
 

@@ -110,6 +110,9 @@ TIDEPOOL_API tidepool_status tidepool_results_step_attributes_json(const tidepoo
 /* The solver's labels. TIDEPOOL_NOT_FOUND if the step has none. */
 TIDEPOOL_API tidepool_status tidepool_results_step_time(const tidepool_results_step* step, double* time);
 TIDEPOOL_API tidepool_status tidepool_results_step_cycle(const tidepool_results_step* step, int64_t* cycle);
+/* A float64 cell has no data if it holds the fill value, `missing_value`, or what this makes of either: that
+ * number in the other precision, or else the number itself. */
+TIDEPOOL_API double tidepool_results_twin_of(double mark);
 /* One attribute as a writer gives it: one entry, or one for each text of a list. With a null or empty `field`
  * it is the run's. */
 TIDEPOOL_API tidepool_status tidepool_results_step_attribute(const tidepool_results_step* step,

@@ -19,5 +19,4 @@ and a date in 2547 among dates in 2000 reads as 1963, since it takes the array's
 
 **Tests.** `test_so_do_a_field_s` and `test_a_field_that_xarray_can_decode_keeps_its_dates`.
 
-**Left.** Statistics count a `missing_value` that is not the fill value, so one of 1e20 hides the true maximum. Taking it for a time would cost every such field its dates, and reading the cells would make a lazy `open_dataset` read the run.
-Giving that number as `fill_value` too avoids it. `test_a_far_time_is_seen_behind_a_farther_missing_value` is expected to fail.
+**A `missing_value` of 1e20 hid the true maximum,** since statistics counted it. They [no longer do](../marks-of-no-data.md). If an older step's extreme is that number, the field's times stay numbers. The test is `test_a_far_time_is_seen_behind_a_farther_missing_value`.

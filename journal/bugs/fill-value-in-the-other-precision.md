@@ -2,7 +2,7 @@
 
 **Found** with a field that declared 1e20 and held 1.00000002e20. `rel_error` came to 1e17, and every real cell read as 0.
 
-**Fix.** Each mark of a float64 field has at most one twin in the other precision. The rank replaces it by the mark before it takes the block's digest, so the codec,
+**Fix.** Each mark of a float64 field has at most one twin in the other precision. With an error bound, the rank replaces it by the mark before it takes the block's digest, so the codec,
 analyses, plug-ins and every reader go on knowing one number. It costs a scan of the block if the mark has a twin, and a copy of each chunk that holds one.
 
 **Not chosen.** Refusing the block would end a job whose meaning is plain. Taking every number that rounds to the same float32 would swallow real data near -999 or 0.
@@ -12,10 +12,5 @@ analyses, plug-ins and every reader go on knowing one number. It costs a scan of
 
 **Tests.** `test_a_fill_value_in_the_other_precision_is_no_data`, and `test_values_that_are_only_near_the_fill_value_are_data`.
 
-**Cost.** A lossless field returns such a cell as the declared number. Blocks that are already stored stay as they are.
-
-**Why a lossless field does not keep the twin.** The manual promises both that such a cell has no data and that readers find those cells by one number, as `_FillValue` and `values == fill` do. One cell cannot equal that number and keep other bits.
-Keeping the bits would silently turn land into values of 1e20 for programs that follow release 0.3.0's manual.
-
-That was tried. With the twin kept, a field of land, 10 and 20 had a mean of 3.3e19 in its statistics and in xarray. Statistics could learn of two numbers, but a user's `values == fill` cannot.
-`test_a_lossless_field_keeps_the_fill_value_s_other_precision` is expected to fail, and cannot pass together with the first test above.
+**A lossless field lost the twin's bits** at first, so that `values == fill` would find every such cell. It now keeps them, and [statistics, xarray and exports know the twin](../marks-of-no-data.md). Programs use `mask()`.
+The test is `test_a_lossless_field_keeps_the_fill_value_s_other_precision`. Blocks that are already stored stay as they are.

@@ -10,7 +10,6 @@ import xarray
 
 import tidepool
 from faults.rig.shim import Call, Shim
-from open_bugs.expecting import expect, open_bug
 from support import whole_steps
 from support.build import TIDEPOOL, run_program
 from support.writing import noise
@@ -174,10 +173,9 @@ def test_a_field_that_xarray_can_decode_keeps_its_dates(simulation, last, option
         assert [str(value)[:10] for value in values] == ["2000-01-02", "2000-01-03", "2000-01-04", date]
 
 
-@open_bug("the statistics have only the missing_value")
 def test_a_far_time_is_seen_behind_a_farther_missing_value(simulation):
     values = fields_of_days(simulation, [3, 2e5, 1e20], {"attributes": {"missing_value": 1e20}})[0]
-    expect(str(values[4]).startswith(("2547-", "200000")), f"the time reads as {values[4]}")
+    assert str(values[4]).startswith(("2547-", "200000"))
 
 
 def test_a_timeline_keeps_the_calendar_on_which_its_runs_agree(simulation):

@@ -152,6 +152,7 @@ def check_step(case, step, shown):
                              for mark in (case.fill, case.missing))
     moved = check_values(case, sent, field[...], is_valid)
     assert_array_equal(shown.notnull(), is_valid & is_unmarked)
+    is_valid &= is_unmarked
     assert field.attributes == case.options["attributes"]
 
     slack = 2 * moved * ("recount" in field.analysis)

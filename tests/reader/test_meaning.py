@@ -13,7 +13,6 @@ from vtkmodules.vtkCommonDataModel import vtkPolyData
 from vtkmodules.vtkFiltersCore import vtkProbeFilter
 
 import tidepool
-from open_bugs.expecting import expect, open_bug
 from reader.exporting import both, export
 from support.build import run_tidepool
 from support.exports import read_series, values_of
@@ -135,17 +134,18 @@ def test_a_fill_value_in_the_other_precision_is_no_data(shared_pool, encode, dec
             save(sim, 0, field, 0, (0,), sent)
     step = tidepool.results(shared_pool.store)[name].wait(0, timeout=60)
     assert_allclose(step["sst"][...], np.where(land, declared, values), rtol=0, atol=0.03)
-    assert_array_equal(step["exact"][...], np.where(land, declared, values))
-    assert step.analysis["sst"]["fill_count"] == land.sum() and step.analysis["sst"]["max"] < 30
+    assert_array_equal(step["exact"][...], values)
+    for field in step.values():
+        assert_array_equal(field.mask(field[...]), land)
+        assert field.analysis["fill_count"] == land.sum() and field.analysis["max"] < 30
     assert_array_equal(sent, values)
 
 
-@open_bug("a cell cannot both keep its bits and equal the fill value")
 def test_a_lossless_field_keeps_the_fill_value_s_other_precision(write):
     held = float(np.float32(1e20))
     fields = {"u": Field((1,), "float64", 1, lossless=True, fill_value=1e20)}
     path = write("kept-twin", fields, [{"u": np.array([held])}])
-    expect(tidepool.results(path.parent)["kept-twin"][0]["u"][0] == held, "it reads as the fill value")
+    assert tidepool.results(path.parent)["kept-twin"][0]["u"][0] == held
 
 
 def test_values_that_are_only_near_the_fill_value_are_data(write):

@@ -93,7 +93,7 @@ def test_vectors_static_fields_axes_bounds_and_dates(write, tmp_path):
         assert exported[name].attrs.items() >= {"tidepool_abs_error": 1e-3, "tidepool_field": "u",
                                                 "tidepool_component": component, "units": "m/s"}.items()
     assert_array_equal(exported["u_0"], wall)
-    assert exported["u_0"].attrs["flag_values"].dtype == np.uint8
+    assert exported["u_0"].attrs["flag_values"].dtype == exported["u_0"].dtype == np.int16  # It has 255.
     assert_array_equal(exported["lat"], lat)
     assert exported.attrs["NAME_"] == "a" and exported.attrs["a_b"] == 1
     dates = run_program("cdo", "-s", "showtimestamp", "out.nc", cwd=tmp_path)

@@ -20,6 +20,7 @@ from .errors import LeftOutWarning, Unavailable
 from .reading import FieldInfo
 from .reading._indexing import Cells, split_index
 from .reading._native import Missing, RunHandle, StepHandle, StoreHandle
+from .reading.field import cells_with, twins_of
 from .reading.probe import read_steps, texts_of
 
 _NO_SIMULATION = (Missing, ValueError, Unavailable)
@@ -61,10 +62,11 @@ def _hole(info: FieldInfo) -> complex:
 class _FieldOverSteps(BackendArray):
     """What a step lacks of the field reads as a hole does. With `only_step`, steps are not an axis."""
 
-    def __init__(self, steps: _Steps, name: str, described: Mapping[str, Any]):
+    def __init__(self, steps: _Steps, name: str, described: Mapping[str, Any], is_masked: bool):
         self._steps = steps
         self._name = name
         self._info = FieldInfo.from_json(described)
+        self._twins = twins_of(self._info) if is_masked else {}  # xarray knows only the declared numbers.
         self._declared = {key: described[key] for key in ("dtype", "shape", "components")}
         self._only_step = described["only_step"]
         self._positions = np.array(described.get("positions", np.arange(steps.count)), int)
@@ -131,6 +133,8 @@ class _FieldOverSteps(BackendArray):
         if self._kind == "text":
             return texts_of(stored, shapes)
         values = stored.astype(self.dtype, copy=False)
+        for twin, mark in self._twins.items():
+            values[cells_with(values, twin)] = complex(mark, mark) if values.dtype.kind == "c" else mark
         if values is not stored:  # The integers were padded with 0.
             for padding, row in zip(map(cells.beyond, shapes[:, :len(self._info.shape)]), values):
                 row[padding] = _hole(self._info)
@@ -253,7 +257,7 @@ def _coordinates(layout: Mapping[str, Any]) -> dict[str, Any]:
     return coordinates
 
 
-def _variable(steps: _Steps, name: str, described: Mapping[str, Any]) -> xarray.Variable:
+def _variable(steps: _Steps, name: str, described: Mapping[str, Any], is_masked: bool) -> xarray.Variable:
     info = FieldInfo.from_json(described)
     tile_bytes = max(math.prod(described["tile"]), 1) * info.components * info.dtype.itemsize
     together = min(max(_CHUNK_BYTES // tile_bytes, 1), _MOST_STEPS_IN_A_CHUNK)
@@ -265,7 +269,7 @@ def _variable(steps: _Steps, name: str, described: Mapping[str, Any]) -> xarray.
     attributes, encoding = _units(described)
     if info.fill_value is not None and described["masked"]:
         attributes["_FillValue"] = info.dtype.type(_hole(info))
-    values = indexing.LazilyIndexedArray(_FieldOverSteps(steps, name, described))
+    values = indexing.LazilyIndexedArray(_FieldOverSteps(steps, name, described, is_masked))
     encoding["preferred_chunks"] = chunks
     return xarray.Variable(tuple(chunks), values, attributes, encoding)
 
@@ -301,7 +305,9 @@ class TidepoolBackend(BackendEntrypoint):
         for remark in layout["remarks"]:
             warnings.warn(remark, xarray.SerializationWarning, stacklevel=3)
         steps = _Steps(store, name, [((step["run"], step["uid"]), step["step"]) for step in layout["steps"]])
-        variables = {field: _variable(steps, field, about) for field, about in layout["variables"].items()}
+        is_masked = decoding.get("mask_and_scale") is not False
+        variables = {field: _variable(steps, field, about, is_masked)
+                     for field, about in layout["variables"].items()}
         attributes = {**layout["attributes"], "simulation": name}
         dataset = xarray.Dataset(variables, _coordinates(layout), attributes)
         dataset = _decode(dataset, decode_times=decode_times or False, decode_timedelta=decode_timedelta,

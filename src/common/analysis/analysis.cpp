@@ -11,6 +11,7 @@
 #include "common/analysis/share_reader.hpp"
 #include "common/codec/levels.hpp"
 #include "common/format/chunks.hpp"
+#include "common/format/no_data.hpp"
 
 namespace tp {
 namespace analysis {
@@ -25,11 +26,12 @@ struct Wanted {
 
 // All analyses but the recount know only plain floats. They see integers and cells with components as
 // find_levels() does. A field that is recounted has no other.
-bool needs_levels(const FieldSpec& field) { return field.dtype > Dtype::kFloat64 && !shares_faces(field); }
+bool needs_levels(const FieldSpec& field) { return field.dtype > Dtype::kFloat64 && !wants_recount(field); }
 
 std::vector<Wanted> wanted_by(FieldSpec field, const Stats& all, const AnalysisOptions& options,
                               const std::shared_ptr<PluginBuild>& plugin) {
   Stats stats = all.levels();
+  field.fill_value = NoData(field).fill_value();
   if (needs_levels(field)) {
     field.dtype = Dtype::kFloat64;
     field.fill_value.reset();
@@ -102,6 +104,7 @@ Error cancelled() { return {Code::kUnavailable, "the share was cancelled"}; }
 Result<> map_blocks(Store& store, const AnalysisShare& share, std::vector<Attempt<Mapper>>& mappers,
                     MapProgress& progress) {
   ShareReader reader(store, share);
+  const NoData no_data(share.field);
   std::vector<double> levels;
   for (;;) {
     progress.is_analysing = false;
@@ -113,9 +116,12 @@ Result<> map_blocks(Store& store, const AnalysisShare& share, std::vector<Attemp
       if (progress.cancelled) return fail(cancelled());
       Result<Cells> cells = reader.decode_next();
       if (!cells) return fail(cells.error());
+      const std::optional<Buffer> shown =
+          wants_recount(share.field) ? std::nullopt : no_data.shown(cells->bytes);
+      if (shown) cells->bytes = shown->span();
       if (needs_levels(share.field)) {
         levels.resize(cells->box.cells());
-        find_levels(share.field.dtype, share.field.fill_value, cells->bytes, levels);
+        find_levels(no_data.dtype(), no_data.fill_value(), cells->bytes, levels);
         cells->bytes = std::as_bytes(std::span(levels));
       }
       for (Attempt<Mapper>& mapper : mappers) mapper.add(*cells);
@@ -193,7 +199,7 @@ Result<ShareOutcome> map_share(Store& store, const AnalysisShare& share, const A
     mappers.emplace_back(wanted.mapper());
   }
   if (plugin->lack) return analysis::lacking(*plugin->lack);
-  if (shares_faces(share.field)) mappers.emplace_back(analysis::recount_mapper(share));
+  if (wants_recount(share.field)) mappers.emplace_back(analysis::recount_mapper(share));
   return analysis::map_blocks(store, share, mappers, *progress)
       .and_then([&] { return analysis::finish_mapping(share, mappers); })
       .map([&](const analysis::Partial& partial) {
@@ -209,7 +215,7 @@ class AnalysisMerger::State {
   State(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options,
         const std::shared_ptr<PluginBuild>& plugin)
       : plugin_(plugin), step_cells_(cells_counted(stats)) {
-    if (shares_faces(field)) {
+    if (wants_recount(field)) {
       places_.push_back({"recount"});
       reducers_.emplace_back(analysis::recount_reducer(field.dtype, recount_));
     }

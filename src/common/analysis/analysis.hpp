@@ -18,8 +18,10 @@ struct AnalysisOptions {
   uint64_t plugin_memory_bytes = uint64_t{1} << 30;
 };
 
+inline bool wants_recount(const FieldSpec& field) { return field.recount || shares_faces(field); }
+
 inline bool wants_analysis(const FieldSpec& field) {
-  return field.features_above || field.pictures || !field.plugins.empty() || shares_faces(field);
+  return field.features_above || field.pictures || !field.plugins.empty() || wants_recount(field);
 }
 
 // The field once for each pass over its blocks: one for features and pictures, and one for each plug-in, so

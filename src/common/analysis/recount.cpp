@@ -4,6 +4,7 @@
 
 #include "common/codec/floats.hpp"
 #include "common/format/box_tree.hpp"
+#include "common/format/no_data.hpp"
 
 namespace tp::analysis {
 namespace {
@@ -12,7 +13,8 @@ namespace {
 BoxTree boxes_by_precedence(const AnalysisShare& share) {
   std::vector<BoxTree::Item> items;
   const auto add = [&](const Box& box) {
-    if (box.cells() > 0) items.push_back({box, static_cast<uint32_t>(items.size())});
+    if (box.cells() > 0 && shares_faces(share.field))
+      items.push_back({box, static_cast<uint32_t>(items.size())});
   };
   for (const StoredBlock& block : share.blocks) add(block.box);
   std::ranges::for_each(share.later_boxes, add);
@@ -36,7 +38,8 @@ void keep_in_raw_range(std::span<T> values, const Stats& raw, T fill) {
 
 class RecountMapper final : public Mapper {
  public:
-  explicit RecountMapper(const AnalysisShare& share) : share_(share), boxes_(boxes_by_precedence(share)) {}
+  explicit RecountMapper(const AnalysisShare& share)
+      : share_(share), no_data_(share.field), boxes_(boxes_by_precedence(share)) {}
 
   Result<> add(const Cells& cells) override {
     blocks_begun_ += cells.box.first() == cells.block.first() ? 1 : 0;
@@ -46,12 +49,13 @@ class RecountMapper final : public Mapper {
     if (own_.empty()) return {};
     with_scalar(field.dtype, [&]<class T>(T /*zero*/) {
       if constexpr (std::is_floating_point_v<T>) {
+        if (field.bound == BoundKind::kLossless) return;
         keep_in_raw_range(std::span(reinterpret_cast<T*>(own_.data()), own_.size() / sizeof(T)), share_.stats,
                           codec::fill_as<T>(field.fill_value));
       }
     });
     const Extent row{1, 1, own_.size() / size_of(field.dtype)};
-    sum_.merge(encode_chunk({.dtype = field.dtype, .fill_value = field.fill_value}, row, own_).stats);
+    sum_.merge(no_data_.measure(row, own_));
     return {};
   }
 
@@ -79,6 +83,7 @@ class RecountMapper final : public Mapper {
   }
 
   const AnalysisShare& share_;
+  NoData no_data_;
   BoxTree boxes_;
   uint32_t blocks_begun_ = 0;
   std::string taken_;  // For each of a chunk's cells, 1 if a later box has it.

@@ -82,16 +82,18 @@ struct FieldSpec {
       nodal{};  // The grid's axes along which boxes share their faces: see common/format/nodal.hpp.
   std::array<bool, 3> periodic{};  // The grid's axes around which features wrap.
   OverTime over_time;
+  bool recount = false;  // Only between helpers: the field's statistics are to be taken again from its cells.
   bool operator==(const FieldSpec&) const = default;  // False if either has a fill value of NaN.
 
   static auto members(auto& f) {
     return std::tie(f.name, f.dimensions, f.shape, f.dtype, f.blocks, f.every, f.bound, f.error, f.codec,
                     f.fill_value, f.holes, f.units, f.origin, f.spacing, f.features_above, f.pictures,
                     f.plugins, f.is_static, f.axis_names, f.stretched, f.attributes, f.outer, f.narrowed,
-                    f.nodal, f.periodic, f.over_time);
+                    f.nodal, f.periodic, f.over_time, f.recount);
   }
   void msgpack_pack(auto& packer) const {
-    pack_members(packer, members(*this), periodic == decltype(periodic){} && over_time == OverTime{} ? 2 : 0);
+    const bool is_plain = periodic == decltype(periodic){} && over_time == OverTime{};
+    pack_members(packer, members(*this), recount ? 0 : is_plain ? 3 : 1);
   }
   void msgpack_unpack(const msgpack::object& object);
 

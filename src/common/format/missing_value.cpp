@@ -14,7 +14,7 @@ namespace {
 // A mark that float32 rounds to a number that people type, as 999999999 to 1e9, has no twin: that may be
 // data.
 // Not inlined, so that no arithmetic moves out from under the caller's DefaultFloatMode.
-[[gnu::noinline]] double twin_of(double mark) {
+[[gnu::noinline]] double find_twin(double mark) {
   const auto narrow = static_cast<float>(mark);
   if (!std::isnormal(narrow)) return mark;
   const std::string text = fmt::format("{}", narrow);
@@ -22,6 +22,13 @@ namespace {
   std::from_chars(text.data(), text.data() + text.size(), typed);
   if (narrow == mark) return typed;
   return narrow == typed ? mark : narrow;
+}
+
+std::vector<double> declared_marks(const FieldSpec& field) {
+  std::vector<double> marks;
+  if (field.fill_value) marks.push_back(as_cell(field, *field.fill_value));
+  if (const std::optional<double> missing = missing_value_of(field)) marks.push_back(*missing);
+  return marks;
 }
 
 }  // namespace
@@ -57,23 +64,34 @@ Result<> check_missing_value(const FieldSpec& field) {
       field.name);
 }
 
+double twin_of(double mark) {
+  const codec::DefaultFloatMode float_mode;
+  return find_twin(mark);
+}
+
 std::vector<double> marks_of(const FieldSpec& field) {
-  std::vector<double> marks;
-  if (field.fill_value) marks.push_back(as_cell(field, *field.fill_value));
-  if (const std::optional<double> missing = missing_value_of(field)) marks.push_back(*missing);
+  std::vector<double> marks = declared_marks(field);
+  if (scalar_of(field.dtype) != Dtype::kFloat64) return marks;
+  for (const double mark : declared_marks(field)) {
+    const double twin = twin_of(mark);
+    if (!std::isnan(twin) && std::ranges::count(marks, twin) == 0) marks.push_back(twin);
+  }
   return marks;
 }
 
 MarkTwins::MarkTwins(const FieldSpec& field) {
   if (scalar_of(field.dtype) != Dtype::kFloat64) return;
-  const codec::DefaultFloatMode float_mode;
-  const std::vector<double> marks = marks_of(field);
+  const std::vector<double> marks = declared_marks(field);
   for (const double mark : marks) {
     const auto bits = std::bit_cast<uint64_t>(twin_of(mark));
     const auto has_bits = [&](double other) { return std::bit_cast<uint64_t>(other) == bits; };
     if (std::ranges::none_of(marks, has_bits) && std::ranges::count(twins_, bits, &Twin::bits) == 0)
       twins_.push_back({bits, mark});
   }
+}
+
+MarkTwins MarkTwins::to_send(const FieldSpec& field) {
+  return field.bound == BoundKind::kLossless ? MarkTwins(FieldSpec()) : MarkTwins(field);
 }
 
 std::optional<Buffer> MarkTwins::replaced_in(ByteSpan cells) const {

@@ -1,5 +1,6 @@
-// The numbers that mark a cell as having no data: the fill value, and the attribute `missing_value`, by which
-// xarray masks cells too. The codec knows only the fill value.
+// The numbers that mark a cell as having no data: the fill value, the attribute `missing_value`, by which
+// xarray masks cells too, and their twins. A solver's float64 cells may hold a mark in the other precision:
+// 1.00000002e20, which is float32's 1e20, where 1e20 is declared, or the reverse. That is the mark's twin.
 #pragma once
 
 #include "common/format/declaration.hpp"
@@ -23,15 +24,18 @@ FieldSpec with_missing_value(FieldSpec field, const Attribute& mark);
 // kInvalid if the error bound lets cells move onto it or off it. Stored runs may have been declared so.
 Result<> check_missing_value(const FieldSpec& field);
 
-// Those of the two that the field has, as its cells hold them.
+// The mark itself if it has none.
+double twin_of(double mark);
+
+// All that the field has, as its cells hold them: the fill value, `missing_value`, and then their twins.
 std::vector<double> marks_of(const FieldSpec& field);
 
-// A solver's float64 cells may hold a mark in the other precision: 1.00000002e20, which is float32's 1e20,
-// where 1e20 is declared, or the reverse. Such a twin is sent as the mark itself, if the
-// rank knows that.
+// Puts each mark in the place of its twin, for whatever knows only the declared numbers.
 class MarkTwins {
  public:
   explicit MarkTwins(const FieldSpec& field);
+  // Those that a writer replaces: an error bound would move them, but a lossless field keeps every bit.
+  static MarkTwins to_send(const FieldSpec& field);
 
   [[nodiscard]] bool empty() const { return twins_.empty(); }
   // The cells with each twin replaced, or nothing if they have none.

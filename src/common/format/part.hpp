@@ -45,7 +45,7 @@ struct Section {
   // The bytes of a scalar or text. Otherwise the statistics of all its boxes: see PartTable::read_stats().
   std::string_view value;
   std::vector<Rim> rims;       // None, or one for each box. Their chunks follow those of the last box.
-  std::optional<double> mark;  // The field's `missing_value`, as far as its writer knew.
+  std::optional<double> mark;  // The `missing_value` that its writer knew, and left out of the statistics.
 
   static auto members(auto& s) {
     return std::tie(s.name, s.units, s.kind, s.level, s.form, s.layout, s.error, s.value, s.rims, s.mark);

@@ -6,6 +6,7 @@
 #include "common/format/chunks.hpp"
 #include "common/format/distinct.hpp"
 #include "common/format/missing_value.hpp"
+#include "common/format/no_data.hpp"
 
 namespace tp {
 namespace {
@@ -113,9 +114,7 @@ class PartMaker {
 
   void encode_section(Section& section, ArrayGroup group) {
     const FieldSpec& field = *group.front()->field;
-    const MarkTwins twins(field);
-    // A restarted writer may not know the missing value, so that must not bear on the digest.
-    const MarkTwins fill_twins(table_.forms[section.form]);
+    const MarkTwins twins = MarkTwins::to_send(field);
     std::optional<ValueRange> range;
     raw_.clear();
     const bool has_rims = !field.holes && field.nodal != decltype(field.nodal){};
@@ -127,11 +126,7 @@ class PartMaker {
         const ByteSpan given = array->values.subspan(chunk.offset, chunk.size);
         raw_.push_back({chunk.box.folded(), twins.replaced_in(given).value_or(Buffer::borrow(given)),
                         !is_in_rim(chunk, array->box)});
-        if (raw_.back().counts) {
-          const Buffer hashed = section.mark ? fill_twins.replaced_in(given).value_or(Buffer::borrow(given))
-                                             : raw_.back().values;
-          digests_.push_back(digest_of(hashed.span()));
-        }
+        if (raw_.back().counts) digests_.push_back(digest_of(raw_.back().values.span()));
         if (!counts_in_range(field, chunk, array->box)) continue;
         if (const auto own = value_range(field.dtype, raw_.back().values.span(), field.fill_value))
           range = range ? ValueRange{std::min(range->min, own->min), std::max(range->max, own->max)} : *own;
@@ -139,9 +134,10 @@ class PartMaker {
     }
     if (has_rims) std::ranges::stable_partition(raw_, &RawChunk::counts);
     const CodecSettings settings = codec_settings(field, range ? scale_of(field, *range) : 0);
+    const NoData no_data(field);
     Stats stats;
     for (const auto& [extent, values, counts] : raw_) {
-      EncodedChunk encoded = encode_chunk(settings, extent, values.span());
+      EncodedChunk encoded = no_data.encode(settings, extent, values.span());
       if (counts) stats.merge(encoded.stats);
       record_.header.chunks.push_back(
           {static_cast<uint32_t>(encoded.bytes.size()), checksum(encoded.bytes.span())});

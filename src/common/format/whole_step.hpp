@@ -22,7 +22,7 @@ struct WholeField {
   uint64_t stored_bytes = 0;
   double error = 0;  // As FieldResult has it.
   FileRange section;
-  std::optional<double> mark;  // Its `missing_value`, if cells may still hold that number's twin.
+  std::optional<double> mark;  // From an earlier release: a `missing_value` whose twin readers replace.
 
   static auto members(auto& f) {
     return std::tie(f.name, f.units, f.kind, f.level, f.form, f.boxes, f.cells, f.stored_bytes, f.error,

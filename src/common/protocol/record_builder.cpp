@@ -2,7 +2,8 @@
 
 namespace tp {
 
-RecordBuilder::RecordBuilder(const Declaration& declaration, StepIndex step, const RawBlock& block) {
+RecordBuilder::RecordBuilder(const Declaration& declaration, StepIndex step, const RawBlock& block)
+    : no_data_(declaration.field_at(block.slot)) {
   const FieldSpec& field = declaration.field_at(block.slot);
   settings_ = codec_settings(field, block.value_range);
   chunks_ = chunks_with_rim(block.box, block.rim, field.dtype);
@@ -19,7 +20,7 @@ Digest RecordBuilder::add(ByteSpan values) {
   const Chunk* chunk = next_chunk();
   invariant(chunk != nullptr && chunk->size == values.size(), "a record is built from its own chunks");
   digests_.push_back(digest_of(values));
-  EncodedChunk encoded = encode_chunk(settings_, chunk->box.folded(), values);
+  EncodedChunk encoded = no_data_.encode(settings_, chunk->box.folded(), values);
   if (!is_in_rim(*chunk, record_.header.box)) {
     record_.header.stats.merge(encoded.stats);
     ++own_chunks_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/format/chunks.hpp"
+#include "common/format/no_data.hpp"
 #include "common/protocol/send.hpp"
 
 namespace tp {
@@ -26,6 +27,7 @@ class RecordBuilder {
   Result<Record> finish();
 
  private:
+  NoData no_data_;
   CodecSettings settings_;
   std::vector<Chunk> chunks_;
   std::vector<Digest> digests_;

@@ -1,6 +1,7 @@
 // A step's labels and attributes, for languages in which JSON is no help.
 #include <cstring>
 
+#include "common/format/missing_value.hpp"
 #include "common/format/text.hpp"
 #include "front/capi/reading.hpp"
 
@@ -49,6 +50,8 @@ tidepool_status tidepool_results_step_cycle(const tidepool_results_step* step, i
   return tp::capi::call({step, cycle},
                         [&] { return give_label(step->step, &tp::StepLabel::cycle, "cycle", cycle); });
 }
+
+double tidepool_results_twin_of(double mark) { return tp::twin_of(mark); }
 
 tidepool_status tidepool_results_step_attribute(const tidepool_results_step* step, const char* field,
                                                 const char* name, tidepool_attribute** entries,

@@ -39,9 +39,10 @@ Result<StepDraft> draft_manifest(Store& /*store*/, const RunRef& run, StepIndex 
 }
 
 Task<Result<StepDraft>> draft_of(Node& node, RunRef run, StepIndex step, Collection collection,
-                                 std::shared_ptr<Trial> trial) {
+                                 std::shared_ptr<Trial> trial, Procession& procession) {
   if (run->declaration.writers > 0)
-    co_return co_await read_whole_step(node, run, step, std::move(collection.records), std::move(trial));
+    co_return co_await read_whole_step(node, run, step, std::move(collection.records), std::move(trial),
+                                       procession);
   co_return co_await node.in_store(Lane::kPublish, draft_manifest, run, step,
                                    std::make_shared<Collection>(std::move(collection)));
 }
@@ -197,6 +198,31 @@ Task<Result<>> Assembler::analyse(StepName step, const Declaration& declaration,
   }
 }
 
+Task<Result<>> Assembler::recount(StepDraft& draft) {
+  if (std::ranges::none_of(draft.index.described.fields, &FieldSpec::recount)) co_return Result<>();
+  Declaration counted{.id = draft.index.described.id};
+  for (FieldSpec& field : draft.index.described.fields) {
+    FieldSpec& plain = counted.fields.emplace_back(field);
+    plain.features_above.reset();
+    plain.pictures = false;
+    plain.plugins.clear();
+    plain.nodal = {};
+    field.recount = false;
+  }
+  const Result<> analysed = co_await analyst_.analyse(counted, draft.manifest, false);
+  if (!analysed) co_return analysed;
+  for (FieldResult& field : draft.manifest.fields) {
+    if (!counted.fields[field.field].recount) continue;
+    if (!field.recount) {
+      co_return fail(Code::kUnavailable, "cannot count field '{}' again: {}",
+                     counted.fields[field.field].name, field.analysis_json);
+    }
+    field.stats = *std::exchange(field.recount, std::nullopt);
+    field.analysis_json.clear();
+  }
+  co_return Result<>();
+}
+
 Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::vector<Vote> votes,
                                               ProcessionRef procession, StageTimes& times) {
   const Declaration& declaration = run->declaration;
@@ -218,8 +244,10 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
                                              step.step, *procession);
   if (!procession->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
   const std::shared_ptr<Trial> trial = begin_trial(node_, step, bytes_ahead_);
-  Result<StepDraft> draft = co_await draft_of(node_, run, step.step, std::move(*collection), trial);
+  Result<StepDraft> draft =
+      co_await draft_of(node_, run, step.step, std::move(*collection), trial, *procession);
   allowance.permit.reset();  // Its analyses must not hold up other runs.
+  if (!procession->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
   if (!draft) co_return fail(draft.error());
   if (bytes > kMostBytesOfNarrowDrafts)
     allowance.room = count_towards(wide_bytes_of(run->owner), draft->index.memory);
@@ -243,6 +271,8 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     const Result<> recorded = co_await record_remark(node_, run, dispute);
     if (!recorded) co_return fail(recorded.error());
   }
+  const Result<> recounted = co_await recount(*draft);
+  if (!recounted) co_return fail(recounted.error());
   const Declaration& described = manifest.whole ? index.described : declaration;
   const Result<> analysed = co_await analyse(step, described, manifest);
   if (!analysed && analysed.error().code == Code::kUnavailable &&

@@ -3,6 +3,7 @@
 
 #include "helper/ledger/messages.hpp"
 #include "helper/publish/analyst.hpp"
+#include "helper/publish/draft.hpp"
 #include "helper/publish/flusher.hpp"
 #include "helper/publish/manifest_writer.hpp"
 
@@ -57,6 +58,8 @@ class Assembler {
   Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes,
                                      ProcessionRef procession, StageTimes& times);
   Task<Result<>> analyse(StepName step, const Declaration& declaration, Manifest& manifest);
+  // Mends the statistics of the fields that the draft marks for it, which their analyses then start from.
+  Task<Result<>> recount(StepDraft& draft);
 
   Node& node_;
   Analyst& analyst_;

@@ -4,8 +4,10 @@
 #include "common/format/chunks.hpp"
 #include "common/format/distinct.hpp"
 #include "common/format/labels.hpp"
+#include "common/format/no_data.hpp"
 #include "common/format/step_index.hpp"
 #include "helper/publish/arrangement.hpp"
+#include "helper/publish/step_marks.hpp"
 
 namespace tp {
 namespace {
@@ -49,14 +51,14 @@ class Drafter {
   void add(const StepSum& sum) {
     arranger_.emplace(sum);
     for (const auto& [key, total] : sum.fields) {
-      add(total, key.second);
+      add(sum, total, key.second);
       if (draft_.fault) return;
     }
     arranger_.reset();
     for (const auto& [key, attribute] : sum.attributes) add(key.first, key.second, attribute);
   }
 
-  void add(const FieldTotal& total, uint32_t level) {
+  void add(const StepSum& sum, const FieldTotal& total, uint32_t level) {
     auto [kind, form] = total.form.first().second;
     if (const auto& other = total.value.dissent())
       return leave_out(fmt::format("the value of '{}'", form.name), total.value.first().first, other->first);
@@ -65,6 +67,14 @@ class Drafter {
           fmt::format("writer {} has stored field '{}' without its fill value, so its marks are data",
                       *total.without_fill, form.name));
     }
+    const FieldSpec marked = with_mark(form, sum.marks);
+    if (std::optional<TilingFault> blind = find_blind_rounding(marked, total)) {
+      if (!sum.may_lack_fill) {
+        draft_.fault = std::move(blind);
+        return;
+      }
+      draft_.add_remark(blind->message);
+    }
     WholeField field{std::exchange(form.name, {}), std::exchange(form.units, {}), kind, level};
     form.is_static &= draft_.manifest.step == 0;
     field.form = forms_.position_of(form);
@@ -72,13 +82,14 @@ class Drafter {
     if (has_boxes(kind)) {
       place_boxes(total, field);
     } else {
-      place_value(total.value.first(), form, field);
+      place_value(total.value.first(), marked, field);
     }
-    draft_.index.marks.push_back(total.marks);
-    draft_.index.described.fields.push_back(whole_.spec_of(field));
+    FieldSpec& described = draft_.index.described.fields.emplace_back(whole_.spec_of(field));
+    described.attributes = marked.attributes;
+    described.recount = is_miscounted(marked, total);
     Buffers& section = draft_.index.places.back();
     FieldResult& figures = draft_.index.figures.back();
-    if (wants_analysis(draft_.index.described.fields.back())) {
+    if (wants_analysis(described)) {
       section_bytes_ += 2 * memory_of(figures.stats) + total.boxes * kBytesToArrangeABox;
     } else {
       section.push_back(encode_index_figures(std::exchange(figures, {})));  // Far smaller than decoded.
@@ -164,9 +175,8 @@ class Drafter {
       chunks.gaps = {static_cast<int64_t>(value_bytes_)};
     }
     for (const Chunk& chunk : chunks_of(box, form.dtype)) {
-      const EncodedChunk encoded =
-          encode_chunk({.dtype = form.dtype, .fill_value = form.fill_value}, chunk.box.extent,
-                       bytes_of(value).subspan(chunk.offset, chunk.size));
+      const EncodedChunk encoded = NoData(form).encode({.dtype = form.dtype}, chunk.box.extent,
+                                                       bytes_of(value).subspan(chunk.offset, chunk.size));
       chunks.sizes.push_back(static_cast<uint32_t>(encoded.bytes.size()));
       chunks.checksums.push_back(checksum(encoded.bytes.span()));
       draft_.index.figures.back().stats.merge(encoded.stats);

@@ -13,7 +13,6 @@ struct IndexDraft {
   Declaration described;             // Has each of those fields, for the analyses.
   StepAttributes attributes;         // Those that came with the step.
   RepeatedAttributes repeated;       // Those of them whose values are yet to be found.
-  std::vector<decltype(FieldTotal::marks)> marks;  // For each field.
   std::vector<Digest> endings;
   uint64_t memory = 0;  // About what it takes.
 };

@@ -39,19 +39,20 @@ class Procession {
     next_.at(static_cast<size_t>(gate)) = step + 1;
     if (gate == Gate::kVisible) {
       marks_ = marks_through(step);
+      given_marks_.erase(step);
       told_.erase(told_.begin(), told_.lower_bound(step));
     }
     moved_.notify();
   }
   // Whether the step before has the same attributes. Each step must tell the digest of its own, if it has
-  // any, and the marks among them.
-  Task<bool> repeats(StepIndex step, std::optional<Digest> attributes, Marks marks) {
-    told_[step] = {attributes, std::move(marks)};
+  // any.
+  Task<bool> repeats(StepIndex step, std::optional<Digest> attributes) {
+    told_[step] = attributes;
     moved_.notify();
     while (attributes && has(step) && next_at(Gate::kVisible) < step && !told_.contains(step - 1))
       co_await moved_.until(Instant::max());
     const auto before = told_.find(step - 1);
-    co_return attributes&& before != told_.end() && before->second.attributes == attributes;
+    co_return attributes&& before != told_.end() && before->second == attributes;
   }
   // The marks of so many of the run's first steps are known only to the store.
   [[nodiscard]] StepIndex unknown_steps() const { return unknown_steps_; }
@@ -59,10 +60,12 @@ class Procession {
     marks_.merge(of_unknown_steps);
     unknown_steps_ = 0;
   }
-  // Those that hold in the step, unless it is out.
-  Task<Marks> marks_at(StepIndex step) {
+  // Those that hold in the step, unless it is out. Each step must tell those that it gives.
+  Task<Marks> marks_at(StepIndex step, Marks given) {
+    given_marks_[step] = std::move(given);
+    moved_.notify();
     for (StepIndex next = next_at(Gate::kVisible); next < step; ++next) {
-      while (has(step) && next_at(Gate::kVisible) <= next && !told_.contains(next))
+      while (has(step) && next_at(Gate::kVisible) <= next && !given_marks_.contains(next))
         co_await moved_.until(Instant::max());
     }
     co_return marks_through(step);
@@ -77,22 +80,18 @@ class Procession {
   [[nodiscard]] StepIndex next_at(Gate gate) const { return next_.at(static_cast<size_t>(gate)); }
 
  private:
-  struct Told {
-    std::optional<Digest> attributes;
-    Marks marks;
-  };
-
   [[nodiscard]] Marks marks_through(StepIndex step) const {
     Marks marks = marks_;
-    for (auto one = told_.begin(); one != told_.end() && one->first <= step; ++one) {
-      for (const auto& [field, mark] : one->second.marks) marks[field] = mark;
+    for (auto one = given_marks_.begin(); one != given_marks_.end() && one->first <= step; ++one) {
+      for (const auto& [field, mark] : one->second) marks[field] = mark;
     }
     return marks;
   }
 
   std::array<StepIndex, 3> next_{};
   StepIndex end_ = std::numeric_limits<StepIndex>::max();
-  std::map<StepIndex, Told> told_;
+  std::map<StepIndex, std::optional<Digest>> told_;
+  std::map<StepIndex, Marks> given_marks_;
   StepIndex unknown_steps_;
   Marks marks_;  // Of the visible steps after those.
   Signal moved_;

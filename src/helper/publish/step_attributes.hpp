@@ -7,8 +7,10 @@
 
 namespace tp {
 
-// Leaves the draft with the attributes that it may change, each with its value. Holds its fields against the
-// `missing_value` that any writer has given them, in this step or before.
+// Those that any writer has given, in this step or before. They mean nothing if the step has dropped out.
+Task<Result<FieldMarks>> find_marks(Node& node, StepName step, FieldMarks given, Procession& procession);
+
+// Leaves the draft with the attributes that it may change, each with its value.
 Task<Result<>> settle_attributes(Node& node, StepName step, StepDraft& draft, Procession& procession);
 
 }  // namespace tp

@@ -92,7 +92,7 @@ void StepSum::add(SummedPack pack) {
     for (const PartBoxes& entry : sum.rosters[field.roster]) {
       seat = std::min(seat, owned->seat(entry.part));
       total.boxes += sum.layouts[entry.layout].size();
-      if (total.marks.size() < 2 && (!has_boxes(field.kind) || !sum.layouts[entry.layout].empty()))
+      if (total.marks.size() < 3 && (!has_boxes(field.kind) || !sum.layouts[entry.layout].empty()))
         total.marks.emplace(field.mark, owned->seat(entry.part));
     }
     const auto merged_bytes = [&] {
@@ -135,7 +135,7 @@ void StepSum::add(SummedPack pack) {
 
 StepSum StepSum::next_range() const {
   const auto [names, arrays] = count_names_and_arrays(*this);
-  return {{*range.until, std::nullopt, range.most_bytes}, names, arrays, may_lack_fill};
+  return {{*range.until, std::nullopt, range.most_bytes}, names, arrays, may_lack_fill, marks};
 }
 
 uint64_t StepSum::memory_to_draft() const {

@@ -41,6 +41,8 @@ class Testimony {
   std::optional<Word> dissent_;
 };
 
+using FieldMarks = Attributes;  // The `missing_value` of each field that has one, by the field's name.
+
 struct FieldKind {
   ArrayKind kind = ArrayKind::kBoxes;
   FieldSpec spec;
@@ -55,7 +57,7 @@ struct AttributeWord {
 struct FieldTotal {
   Testimony<FieldKind> form;
   Testimony<std::string> value;
-  std::map<std::optional<double>, uint32_t> marks;  // Two at most, each with a seat that has cells.
+  std::map<std::optional<double>, uint32_t> marks;  // Three at most, each with a seat that has cells.
   std::optional<uint32_t> without_fill;             // The lowest seat whose form has no fill value.
   Stats stats;
   double error = 0;
@@ -70,7 +72,9 @@ struct StepSum {
   NameRange range;
   size_t names_before = 0;  // In earlier ranges.
   uint64_t arrays_before = 0;
-  bool may_lack_fill = false;  // A lossy field's fill value need not come from every writer.
+  // Of a run of release 0.3.0, whose writers need not give a lossy field's fill value or know its mark.
+  bool may_lack_fill = false;
+  FieldMarks marks;  // Those that hold in the step.
   std::vector<std::unique_ptr<const SummedPack>> packs;
   std::map<std::pair<std::string, uint32_t>, FieldTotal> fields;  // By name and level.
   std::map<AttributeName, Testimony<AttributeWord>> attributes;

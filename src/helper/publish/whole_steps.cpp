@@ -12,6 +12,8 @@
 #include "helper/hold/room_rule.hpp"
 #include "helper/hold/step_files.hpp"
 #include "helper/node/tidy.hpp"
+#include "helper/publish/step_attributes.hpp"
+#include "helper/publish/step_marks.hpp"
 
 namespace tp {
 namespace {
@@ -86,13 +88,14 @@ Result<StepDraft> draft_gathered(Store& store, const std::shared_ptr<Gathering>&
     return draft_whole_step(declaration, gathering->step, gathering->parts, gathering->sum, sum_packs,
                             put_values);
   };
+  const FieldMarks marks = gathering->sum.marks;
   Result<StepDraft> draft = draft_sum();
   if (draft && draft->fault) {
     // Release 0.3.0 took a lossy field's `missing_value` without the fill value that later writers must add.
     const Result<RunInfo> info = read_run_info(store, declaration.id);
     if (!info && !is_damage(info.error())) return fail(info.error());
     if (info && !info->knows_nesting) {
-      gathering->sum = {.range = {.most_bytes = kMostBytesOfARange}, .may_lack_fill = true};
+      gathering->sum = {.range = {.most_bytes = kMostBytesOfARange}, .may_lack_fill = true, .marks = marks};
       draft = sum_packs(gathering->sum, 0).and_then(draft_sum);
     }
   }
@@ -110,7 +113,8 @@ Result<Buffers> finish_draft(Store& /*store*/, const std::shared_ptr<StepDraft>&
 }  // namespace
 
 Task<Result<StepDraft>> read_whole_step(Node& node, RunRef run, StepIndex step,
-                                        std::vector<PackedRecord> parts, std::shared_ptr<Trial> trial) {
+                                        std::vector<PackedRecord> parts, std::shared_ptr<Trial> trial,
+                                        Procession& procession) {
   const auto gathering =
       std::make_shared<Gathering>(Gathering{std::move(run), step, std::move(parts), std::move(trial)});
   std::map<std::string, std::map<uint32_t, const PackEntry*>> by_file;
@@ -139,6 +143,10 @@ Task<Result<StepDraft>> read_whole_step(Node& node, RunRef run, StepIndex step,
         co_await node.in_store(Lane::kPublish, add_summed_pack, gathering, pack, uint64_t{0});
     if (!added) co_return fail(added.error());
   }
+  const StepName name{gathering->run->declaration.id, step};
+  Result<FieldMarks> marks = co_await find_marks(node, name, marks_given(gathering->sum), procession);
+  if (!marks) co_return fail(marks.error());
+  gathering->sum.marks = std::move(*marks);
   co_return co_await node.in_store(Lane::kPublish, draft_gathered, gathering);
 }
 

@@ -3,13 +3,15 @@
 
 #include "helper/node/node.hpp"
 #include "helper/publish/draft.hpp"
+#include "helper/publish/procession.hpp"
 #include "helper/publish/trial.hpp"
 
 namespace tp {
 
 // Reads the sums of the packs that hold `parts`, side by side. Those are the parts that count, in slot order.
 Task<Result<StepDraft>> read_whole_step(Node& node, RunRef run, StepIndex step,
-                                        std::vector<PackedRecord> parts, std::shared_ptr<Trial> trial);
+                                        std::vector<PackedRecord> parts, std::shared_ptr<Trial> trial,
+                                        Procession& procession);
 // The most memory that drafting them all at once would take.
 uint64_t memory_to_draft(std::span<const PackedRecord> parts);
 

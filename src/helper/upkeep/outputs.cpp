@@ -93,6 +93,12 @@ Attributes output_attributes(const WindowInput& input, Statistic statistic, Attr
   return attributes;
 }
 
+NoData no_data_of(const WindowInput& input, Statistic statistic) {
+  FieldSpec field = output_field(input, statistic);
+  field.attributes = output_attributes(input, statistic, input.field.attributes);
+  return NoData(field);
+}
+
 CodecSettings output_coding(const WindowInput& input, Statistic statistic, const Magnitudes& of_tile) {
   const FieldSpec field = output_field(input, statistic);
   CodecSettings settings{.dtype = field.dtype, .mode = field.codec, .fill_value = field.fill_value};

@@ -1,6 +1,7 @@
 // What a statistic of a field is called, how it is stored, and how far off it may be. No I/O.
 #pragma once
 
+#include "common/format/no_data.hpp"
 #include "helper/upkeep/window.hpp"
 
 namespace tp::upkeep {
@@ -26,5 +27,7 @@ CodecSettings output_coding(const WindowInput& input, Statistic statistic, const
 
 // Sets the bound on the distance from the exact statistic of the values that were sent.
 void set_bound(const WindowInput& input, Statistic statistic, const Magnitudes& of_field, FieldSpec& output);
+
+NoData no_data_of(const WindowInput& input, Statistic statistic);
 
 }  // namespace tp::upkeep

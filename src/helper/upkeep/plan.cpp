@@ -149,7 +149,7 @@ class Planner {
       surveyed.meaning = meaning;
       input = {field, own.entry->kind, own.entry->level, marks_of(field), std::vector<bool>(steps_)};
       input.is_reversed = !field.is_static && scale_in(field.attributes) < 0;
-      input.field.attributes.clear();
+      std::erase_if(input.field.attributes, [](const auto& one) { return one.first != kMissingValue; });
       if (field.is_static) input.statistics = {Statistic::kMin};
     } else if (field.is_static) {
       return {};  // A later step's own field has taken its name.

@@ -147,12 +147,13 @@ class ShareWork {
     made.results.resize(input.statistics.size());
     for (size_t each = 0; each < made.results.size(); ++each) {
       const CodecSettings coding = output_coding(input, input.statistics[each], sizes);
+      const NoData no_data = no_data_of(input, input.statistics[each]);
       const Buffer cells = sum.result(input.statistics[each]);
       StoredBlock block{
           .box = tile.box, .file = static_cast<uint32_t>(result.files.size()), .offset = total_size(pack)};
       for (const Chunk& chunk : chunks_of(tile.box, coding.dtype)) {
         const auto [bytes, stats] =
-            encode_chunk(coding, chunk.box.folded(), cells.span().subspan(chunk.offset, chunk.size));
+            no_data.encode(coding, chunk.box.folded(), cells.span().subspan(chunk.offset, chunk.size));
         block.chunks.push_back({static_cast<uint32_t>(bytes.size()), checksum(bytes.span())});
         made.results[each].stats.merge(stats);
         pack.push_back(bytes);

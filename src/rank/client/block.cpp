@@ -7,7 +7,7 @@ namespace tp {
 namespace {
 
 ChunkSource without_twins(const FieldSpec& spec, ChunkSource values) {
-  return [twins = MarkTwins(spec), sent = std::move(values)](const Chunk& chunk) {
+  return [twins = MarkTwins::to_send(spec), sent = std::move(values)](const Chunk& chunk) {
     const Buffer bytes = sent(chunk);
     invariant(bytes.size() == chunk.size, "a chunk source gives whole chunks");
     return twins.replaced_in(bytes.span()).value_or(bytes);

@@ -29,10 +29,8 @@ Result<> check_late_mark(const FieldSpec& taken, const Attributes& mark) {
   FieldSpec marked = taken;
   marked.attributes = mark;
   if (Result<> exact = check_missing_value(marked); !exact) return exact;
-  // Readers find the twins of a mark that came late. They cannot undo rounding, nor an earlier mark's twins.
-  const bool is_rounded = taken.narrowed && (has_own_missing_value(taken) || has_own_missing_value(marked));
-  const bool has_lost_twins = has_own_missing_value(taken) && !MarkTwins(taken).empty();
-  if (!is_rounded && !has_lost_twins) return {};
+  // The pool counts the cells again, but cannot undo rounding.
+  if (!taken.narrowed || (!has_own_missing_value(taken) && !has_own_missing_value(marked))) return {};
   return fail(Code::kInvalid,
               "field '{}': its missing_value bears on how its cells are stored, so give it with the step's "
               "first put of the field",

@@ -15,10 +15,25 @@ namespace {
 constexpr unsigned kMaxTileThreads = 4;  // Each holds up to three tiles.
 constexpr double kNoLabel = std::numeric_limits<double>::quiet_NaN();
 
+// Integers of up to 32 bits, as signed ones of twice as many.
+Buffer widened(Dtype dtype, ByteSpan values) {
+  const FreshBuffer wide(2 * values.size());
+  with_scalar(dtype, [&]<class T>(T /*zero*/) {
+    if constexpr (std::is_integral_v<T> && sizeof(T) < 8) {
+      using Wide =
+          std::conditional_t<sizeof(T) == 1, int16_t, std::conditional_t<sizeof(T) == 2, int32_t, int64_t>>;
+      for (size_t at = 0; at < values.size(); at += sizeof(T))
+        codec::store(&wide.bytes[2 * at], Wide{codec::load<T>(&values[at])});
+    }
+  });
+  return wide.buffer;
+}
+
 // From the field's type to the variable's.
 Buffer converted(const Variable& variable, const Buffer& values) {
   const Dtype stored = scalar_of(variable.field.dtype);
   if (variable.dtype == variable.field.dtype) return values;
+  if (is_integer(variable.dtype)) return widened(stored, values.span());
   const auto wide = std::make_shared<std::vector<double>>(values.size() / size_of(stored));
   find_levels(stored, std::nullopt, values.span(), *wide);
   return {wide, std::as_bytes(std::span(*wide))};
@@ -26,8 +41,10 @@ Buffer converted(const Variable& variable, const Buffer& values) {
 
 FreshBuffer hole_tile(const Variable& variable) {
   FreshBuffer values(Box::of({}, variable.tile).cells() * size_of(variable.dtype));
-  fill_cells(variable.dtype, variable.dtype == variable.field.dtype ? hole_value(variable.field) : kNoLabel,
-             values.bytes);
+  fill_cells(
+      variable.dtype,
+      is_integer(variable.dtype) == is_integer(variable.field.dtype) ? hole_value(variable.field) : kNoLabel,
+      values.bytes);
   return values;
 }
 
@@ -36,6 +53,7 @@ Result<Buffer> read_padded(const Step& step, const FieldResult* field, const Var
   if (box.cells() == 0) return hole_tile(variable).buffer;
   const FreshBuffer stored(box.cells() * size_of(variable.field.dtype));
   return step.read(*field, box, stored.bytes, 1).map([&] {
+    MarkTwins(variable.field).replace_in(stored.bytes);
     Buffer values = converted(variable, stored.buffer);
     if (box.lengths() == variable.tile) return values;
     const FreshBuffer padded = hole_tile(variable);

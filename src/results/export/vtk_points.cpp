@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "common/codec/levels.hpp"
+#include "common/format/no_data.hpp"
 #include "results/reader/dataset.hpp"
 
 namespace tp {
@@ -39,7 +40,9 @@ Result<> read_as_doubles(const Step& step, const std::string& column, uint64_t f
     const FieldSpec& field = step.spec(*result);
     const FreshBuffer stored(values.size() * size_of(field.dtype));
     return step.read(*result, Box{{0, 0, first}, {1, 1, values.size()}}, stored.bytes).map([&] {
-      find_levels(field.dtype, field.fill_value, stored.bytes, values);
+      const NoData no_data(field);
+      const Buffer shown = no_data.shown(stored.bytes).value_or(stored.buffer);
+      find_levels(no_data.dtype(), no_data.fill_value(), shown.span(), values);
     });
   });
 }

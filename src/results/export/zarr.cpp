@@ -9,6 +9,7 @@
 #include "common/format/axes.hpp"
 #include "results/export/arrays.hpp"
 #include "results/export/chunks.hpp"
+#include "results/export/default_fill.hpp"
 #include "results/reader/describe.hpp"
 
 namespace tp {
@@ -67,8 +68,7 @@ Json for_netcdf(Json attributes, const std::string& array_type = {}) {
 
 // netCDF 4.9.0 has no filters, and takes packed bytes for values. But it refuses a store with an empty array,
 // which later versions read. In a group of its own, xarray does not show it.
-void add_guard(Json& files) {
-  std::string group = "needs_zstd";
+void add_guard(Json& files, std::string group) {
   while (files.contains(group + "/.zarray")) group += '_';
   files[group + "/.zgroup"] = {{"zarr_format", 2}};
   files[group + "/empty/.zarray"] = array_json({.shape = {0}, .chunk = {1}, .type = "|u1"}, nullptr);
@@ -87,11 +87,15 @@ void give_scalar_an_axis(Json& files, const std::string& folder) {
 class ZarrWriter {
  public:
   ZarrWriter(const Dataset& dataset, fs::path folder, ZarrChunks chunks)
-      : dataset_(dataset), folder_(std::move(folder)), chunks_(chunks) {}
+      : dataset_(dataset),
+        folder_(std::move(folder)),
+        chunks_(chunks),
+        watch_(dataset, [&](size_t at) { return !fill_value_of(dataset.variables[at]).is_null(); }) {}
 
   Result<> write(const Progress& progress) {
     const auto write_tile = [this](const TileValues& tile) {
       const Variable& variable = dataset_.variables[tile.variable];
+      watch_.add(tile);
       const auto index = on_all_axes<uint64_t>(variable, tile.entry, variable.on_axes(tile.position), 0);
       return write_chunk(variable.field.name, index, tile.values.span());
     };
@@ -173,12 +177,32 @@ class ZarrWriter {
     metadata_[folder + "/.zattrs"] = for_netcdf(attributes, layout.type);
   }
 
+  // netCDF reads an array's own metadata, and xarray the consolidated ones. So only netCDF is given a fill
+  // value that no cell has, and xarray keeps the integers. If there is no such number, netCDF must refuse the
+  // export.
+  void keep_cells_from_default_fill(Json& files) const {
+    for (size_t at = 0; at < dataset_.variables.size(); ++at) {
+      if (!watch_.hides_a_cell(at)) continue;
+      const Variable& variable = dataset_.variables[at];
+      const std::optional<long double> unused = watch_.unused_number(at);
+      if (!unused) {
+        add_guard(files, "needs_netcdf_export");
+        continue;
+      }
+      Json& attributes = files[file_name_for(variable.field.name) + "/.zattrs"];
+      attributes["_FillValue"] =
+          *unused < 0 ? Json(static_cast<int64_t>(*unused)) : Json(static_cast<uint64_t>(*unused));
+      attributes["_NCZARR_ATTR"]["types"]["_FillValue"] = numpy_type(variable.dtype);
+    }
+  }
+
   Result<> write_metadata() {
     metadata_[".zattrs"] = for_netcdf(describe(dataset_.attributes));
     metadata_[".zattrs"]["simulation"] = dataset_.name;
     metadata_[".zgroup"] = {{"zarr_format", 2}};
     Json files = metadata_;
-    if (chunks_ == ZarrChunks::kZstd) add_guard(files);
+    if (chunks_ == ZarrChunks::kZstd) add_guard(files, "needs_zstd");
+    keep_cells_from_default_fill(files);
     for (const Variable& variable : dataset_.variables)
       give_scalar_an_axis(files, file_name_for(variable.field.name));
     files[".zmetadata"] = {{"zarr_consolidated_format", 1}, {"metadata", metadata_}};
@@ -193,6 +217,7 @@ class ZarrWriter {
   const Dataset& dataset_;
   fs::path folder_;
   ZarrChunks chunks_;
+  DefaultFillWatch watch_;
   Json metadata_;
 };
 

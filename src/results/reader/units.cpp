@@ -112,12 +112,12 @@ Reach reach_of(const FieldSpec& field, const Stats& stats) {
   }
   if (stats.count == 0) return reach;
   const std::optional<double> missing = missing_value_of(field);
+  // Earlier releases counted it in the statistics, where it may hide any time.
+  if (missing == stats.min || missing == stats.max) reach.add(std::numeric_limits<double>::infinity());
   reach.has_gaps |= has_own_missing_value(field) && stats.min <= missing && missing <= stats.max;
   const double scale = number_in(field.attributes, "scale_factor", 1);
   const double offset = number_in(field.attributes, "add_offset", 0);
-  for (const double extreme : {stats.min, stats.max}) {
-    if (extreme != missing) reach.add(extreme * scale + offset);
-  }
+  for (const double extreme : {stats.min, stats.max}) reach.add(extreme * scale + offset);
   return reach;
 }
 

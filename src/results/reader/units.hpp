@@ -20,7 +20,7 @@ struct Reach {
   void add(const Reach& other);
 };
 
-// Of a field's values as such a reader unpacks them. An extreme that is its `missing_value` does not count.
+// Of a field's values as such a reader unpacks them.
 Reach reach_of(const FieldSpec& field, const Stats& stats);
 
 inline bool may_name_a_date(const FieldSpec& field) { return field.units.find("since") != std::string::npos; }

@@ -24,19 +24,14 @@ def _has_wide_level(field: FieldArray) -> bool:
 
 def masked(field: FieldArray, values: NDArray[Any]) -> NDArray[Any]:
     """With NaN where there is no data, unless that would round integers. It may change `values`."""
-    marks = [mark for mark in (field._info.fill_value, field.attributes.get("missing_value"))
-             if mark is not None]
-    if not marks:
+    if field._info.fill_value is None and "missing_value" not in field.attributes:
         return values
+    if values.dtype.kind in "iu" and values.itemsize == 8 and _has_wide_level(field):
+        return values
+    no_data = field.mask(values)
     if values.dtype.kind in "iub":
-        if values.itemsize == 8 and _has_wide_level(field):
-            return values
         values = values.astype(np.promote_types(values.dtype, np.float32))
-    for mark in marks:
-        if values.dtype.kind == "c":
-            values[values == values.dtype.type(complex(mark, mark))] = complex(np.nan, np.nan)
-        else:
-            values[values == values.dtype.type(mark)] = np.nan
+    values[no_data] = complex(np.nan, np.nan) if values.dtype.kind == "c" else np.nan
     return values
 
 

@@ -7,10 +7,10 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from ._indexing import Cells, is_dense_mask, split_index
-from ._native import Box, LevelHandle, Missing, StepHandle
+from ._native import Box, LevelHandle, Missing, StepHandle, twin_of
 
 
 @dataclasses.dataclass(frozen=True)
@@ -49,6 +49,28 @@ class FieldInfo:
         if values["fill_value"] is not None:
             values["fill_value"] = float(values["fill_value"])
         return cls(**values)
+
+
+def twins_of(info: FieldInfo) -> dict[float, float]:
+    """The fill value and `missing_value` in the other precision, each with the number that it stands for."""
+    if info.dtype not in (np.float64, np.complex128):
+        return {}
+    marks = [mark for mark in (info.fill_value, info.attributes.get("missing_value"))
+             if mark is not None and math.isfinite(mark)]
+    return {twin: mark for mark in marks if (twin := twin_of(mark)) not in marks}
+
+
+def cells_with(values: NDArray[Any], mark: float) -> NDArray[np.bool_]:
+    """A complex value has a mark only if both its parts have it."""
+    if values.dtype.kind in "fc":
+        with np.errstate(over="ignore"):
+            cell = values.dtype.type(complex(mark, mark) if values.dtype.kind == "c" else mark)
+        is_held = bool(np.isfinite(cell)) == math.isfinite(mark)
+    else:
+        limits = None if values.dtype == bool else np.iinfo(values.dtype)
+        is_held = (limits.min <= mark <= limits.max and mark == int(mark)) if limits else mark in (0, 1)
+        cell = values.dtype.type(mark if is_held else 0)
+    return np.asarray((values == cell) & is_held)
 
 
 def _number(value: float | str | None) -> float:
@@ -160,6 +182,20 @@ class FieldArray:
         values = finish(self._step.read(self.name, cells, threads)[np.newaxis])
         has_ellipsis = isinstance(key, tuple) and any(item is Ellipsis for item in key)
         return values[0, ...] if has_ellipsis else values[0]
+
+    def mask(self, values: ArrayLike) -> NDArray[np.bool_]:
+        """Which of `values`, as read from this field, are no data.
+
+        Those are NaN, the fill value and `missing_value`, and in float64 these two in the other precision.
+        """
+        cells, info = np.asarray(values), self.info
+        if self.kind == "text":
+            return np.zeros(cells.shape, bool)
+        found = np.asarray(np.isnan(cells))
+        for mark in (info.fill_value, info.attributes.get("missing_value"), *twins_of(info)):
+            if mark is not None:
+                found |= cells_with(cells, mark)
+        return found
 
     def coordinates(self) -> dict[str, NDArray[Any]]:
         """Where the cells lie along each axis, by its name."""

@@ -11,6 +11,7 @@
 
 #include "results/export/arrays.hpp"
 #include "results/export/chunks.hpp"
+#include "results/export/default_fill.hpp"
 #include "results/export/netcdf/header.hpp"
 
 namespace tp {
@@ -29,8 +30,8 @@ void shuffle(const Variable& variable, std::optional<double> fill_value, ByteSpa
     std::memcpy(&values[i], &cells[(i * components + component) * sizeof(T)], sizeof(T));
   if (fill_value) {
     const auto fill = static_cast<T>(*fill_value);
-    const std::vector<double> marks = marks_of_numbers(variable.field);
-    const double missing = marks.empty() ? *fill_value : marks.back();
+    const double missing =
+        is_complex(variable.dtype) ? *fill_value : missing_value_of(variable.field).value_or(*fill_value);
     for (T& value : values) value = std::isnan(value) || static_cast<double>(value) == missing ? fill : value;
   }
   const auto* bytes = reinterpret_cast<const uint8_t*>(values.data());
@@ -91,8 +92,8 @@ std::vector<hsize_t> on_file_axes(const Variable& variable, uint64_t step, const
 
 class ValueWriter {
  public:
-  ValueWriter(const Dataset& dataset, std::vector<StoredVariable> stored)
-      : dataset_(dataset), stored_(std::move(stored)) {}
+  ValueWriter(const Dataset& dataset, std::vector<StoredVariable> stored, DefaultFillWatch& watch)
+      : dataset_(dataset), stored_(std::move(stored)), watch_(watch) {}
 
   Result<> write(const std::string& path, const Progress& progress) {
     const hid_t file = H5Fopen(path.c_str(), H5F_ACC_RDWR, H5P_DEFAULT);
@@ -140,6 +141,7 @@ class ValueWriter {
   }
 
   Result<> write_tile(const TileValues& tile) {
+    watch_.add(tile);
     const Variable& variable = dataset_.variables[tile.variable];
     const StoredVariable& stored = stored_[tile.variable];
     const size_t chunk_bytes = Box::of({}, stored.chunk).cells() * size_of(variable.dtype);
@@ -167,9 +169,44 @@ class ValueWriter {
 
   const Dataset& dataset_;
   std::vector<StoredVariable> stored_;
+  DefaultFillWatch& watch_;
   std::map<std::string, hid_t> arrays_;
   std::mutex mutex_;  // Not every build of HDF5 is thread-safe.
 };
+
+// Gives the variables of which netCDF's default fill value hides a cell.
+Result<std::vector<size_t>> write_file(const Dataset& dataset, const std::string& path,
+                                       const Progress& progress) {
+  const Result<std::vector<StoredVariable>> stored = netcdf::write_header(dataset, path);
+  if (!stored) return fail(stored.error());
+  DefaultFillWatch watch(dataset, [&](size_t at) { return (*stored)[at].fill_value.has_value(); });
+  return ValueWriter(dataset, *stored, watch).write(path, progress).map([&] {
+    std::vector<size_t> hidden;
+    for (size_t at = 0; at < stored->size(); ++at) {
+      if (watch.hides_a_cell(at)) hidden.push_back(at);
+    }
+    return hidden;
+  });
+}
+
+// No cell has the default of a wider type. Naming another fill value would make xarray turn them into floats.
+Result<Dataset> with_wider_types(Dataset dataset, std::span<const size_t> variables) {
+  for (const size_t at : variables) {
+    Variable& variable = dataset.variables[at];
+    const size_t size = size_of(scalar_of(variable.dtype));
+    if (size == sizeof(int64_t)) {
+      return fail(
+          Code::kInvalid,
+          "'{}' has the value {:.0f}, which netCDF's tools take for no data in {}: export it with --zarr, "
+          "or choose other fields with --field",
+          variable.field.name, default_fill_of(variable.dtype), name_of(variable.dtype));
+    }
+    variable.field.attributes["declared_type"] = {.text = name_of(variable.dtype)};
+    constexpr std::array kWider{Dtype::kInt16, Dtype::kInt32, Dtype::kInt64};
+    variable.dtype = with_components(kWider.at(size / 2), components_of(variable.dtype));
+  }
+  return dataset;
+}
 
 }  // namespace
 
@@ -178,9 +215,12 @@ Result<> export_netcdf(const Dataset& dataset, const std::filesystem::path& file
   H5dont_atexit();  // Its handler crashes on a file that could not be closed, as on a full disk.
   ::setenv("HDF5_USE_FILE_LOCKING", "FALSE", 1);  // The file is ours alone, and Lustre may have no locks.
   return fill_new_file(file, [&](const std::string& path) {
-    return netcdf::write_header(dataset, path).and_then([&](const std::vector<StoredVariable>& stored) {
-      return ValueWriter(dataset, stored).write(path, progress);
-    });
+    const Result<std::vector<size_t>> hidden = write_file(dataset, path, progress);
+    if (!hidden) return Result<>(fail(hidden.error()));
+    if (hidden->empty()) return Result<>();
+    return with_wider_types(dataset, *hidden)
+        .and_then([&](const Dataset& wider) { return write_file(wider, path, progress); })
+        .map([](const std::vector<size_t>& /*none*/) {});
   });
 }
 
