@@ -6,6 +6,6 @@
 
 **Cause.** It named the file by a link, so as to replace nothing.
 
-**Fix.** It then renames with `RENAME_NOREPLACE`, which NFS in turn lacks.
+**Fix.** It then takes the name with an empty file, created exclusively, and renames over that. The first fix renamed with `RENAME_NOREPLACE`, which many FUSE mounts lack too.
 
 **Test.** `test_a_file_system_without_hard_links_takes_the_file`.

@@ -279,8 +279,8 @@ def test_ncdump_reads_compressed_zarr_rightly_or_fails(simulation):
 
 def test_a_file_system_without_hard_links_takes_the_file(simulation, tmp_path):
     simulation.write([0], put_ones)
-    shim, file = Shim(tmp_path / "rule"), tmp_path / "out.nc"
-    shim.set(Call.NAME, file, error=errno.EPERM)
-    run_program(TIDEPOOL, "export", simulation.pool.store, simulation.name, "--netcdf", file,
-                env=shim.variables)
-    assert shim.has_struck() and xarray.load_dataset(file)["u"].sum() == 4
+    file, trace = tmp_path / "out.nc", tmp_path / "trace"
+    run_program("strace", "-f", "-qq", "-o", trace, "-e", "trace=linkat,renameat2",
+                "-e", "inject=linkat:error=EPERM", "-e", "inject=renameat2:error=EINVAL",  # As on FUSE.
+                TIDEPOOL, "export", simulation.pool.store, simulation.name, "--netcdf", file)
+    assert "INJECTED" in trace.read_text() and xarray.load_dataset(file)["u"].sum() == 4

@@ -61,6 +61,15 @@ TEST(S3Faults, RetriesPassingFailuresWithTheWholeBody) {
   }
 }
 
+TEST(S3Faults, AsksCephForTheBucketOfAnotherTenant) {
+  const ScriptedServer server(Replies{{200, "bytes"}});
+  S3Location location = location_of({server.endpoint()});
+  location.bucket =
+      must(parse_s3_location("s3://project1:results", [](const char* /*name*/) { return ""; })).bucket;
+  must(make_s3_store(location)->put("key", {}));
+  EXPECT_TRUE(server.requests().at(0).has("PUT /project1%3Aresults/key "));
+}
+
 TEST(S3Faults, RepeatsADeniedWriteButNotAWronglySignedOne) {
   const ScriptedServer racing(Replies{s3_error(403, "AccessDenied"), {200}});
   must(store_at(racing)->put("key", {}));

@@ -36,6 +36,9 @@ TEST(S3Location, NamesWhatIsWrong) {
   for (const auto& [text, words] :
        std::map<std::string, std::string>{{"s3://", "bucket"},
                                           {"s3://../x", "bucket"},
+                                          {"s3://minio:9000/data", "bucket"},
+                                          {"s3://:data", "bucket"},
+                                          {"s3://one:two:data", "bucket"},
                                           {"s3://data/../other", "inside the store"},
                                           {"s3://data?endpoint=host:9000", "http://HOST:PORT"},
                                           {"s3://data?endpoint=http://", "http://HOST:PORT"},

@@ -198,8 +198,9 @@ Result<S3Response> S3Connection::exchange(const std::string& endpoint, const S3R
   std::array<char, CURL_ERROR_SIZE> detail{};
   configure();
   attach(curl, transfer);
-  curl_easy_setopt(curl, CURLOPT_URL,
-                   fmt::format("{}/{}{}", endpoint, location_.bucket, request.target).c_str());
+  curl_easy_setopt(
+      curl, CURLOPT_URL,
+      fmt::format("{}/{}{}", endpoint, percent_encode(location_.bucket), request.target).c_str());
   curl_easy_setopt(curl, CURLOPT_CUSTOMREQUEST, request.method.c_str());
   curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, detail.data());

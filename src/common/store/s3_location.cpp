@@ -61,12 +61,18 @@ Result<> set_option(std::string_view option, S3Location& location) {
   return {};
 }
 
+// Ceph names another tenant's bucket TENANT:BUCKET. HOST:PORT is a mistake that looks alike.
+bool is_bucket_name(std::string_view name) {
+  if (name.find(':') == std::string_view::npos) return is_made_of(name, ".-_") && !name.starts_with('.');
+  const auto [tenant, bucket] = cut(name, ':');
+  return is_made_of(tenant, "-_") && is_made_of(bucket, ".-_") &&
+         bucket.find_first_not_of("0123456789") != std::string_view::npos;
+}
+
 Result<> read_text(std::string_view text, S3Location& location) {
   const auto [path, options] = cut(text.substr(kS3Scheme.size()), '?');
   const auto [bucket, prefix] = cut(without_end_slashes(path), '/');
-  if (!is_made_of(bucket, ".-_") || bucket.starts_with('.')) {
-    return fail(Code::kInvalid, "{} is not a bucket's name", quoted_text(bucket));
-  }
+  if (!is_bucket_name(bucket)) return fail(Code::kInvalid, "{} is not a bucket's name", quoted_text(bucket));
   if (auto valid = check_folder(prefix); !valid) return valid;
   location.bucket = bucket;
   if (!prefix.empty()) location.prefix = fmt::format("{}/", prefix);

@@ -31,11 +31,16 @@ bool is_named(std::FILE* file, const fs::path& path) {
          opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
 }
 
-// NFS cannot rename so, and FAT has no links.
+// FAT and many FUSE mounts have no links. There an empty file holds the name for a moment.
 bool name_without_replacing(const fs::path& from, const fs::path& to) {
-  return ::linkat(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), 0) == 0 ||
-         (errno != EEXIST &&
-          ::renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0);
+  if (::linkat(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), 0) == 0) return true;
+  std::FILE* empty = std::fopen(to.c_str(), "wbx");
+  if (empty == nullptr) return false;
+  if (std::fclose(empty) == 0 && std::rename(from.c_str(), to.c_str()) == 0) return true;
+  const int cause = errno;
+  ::unlink(to.c_str());
+  errno = cause;
+  return false;
 }
 
 tl::unexpected<Error> taken(const fs::path& folder) {
