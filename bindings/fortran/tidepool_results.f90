@@ -57,7 +57,7 @@ module tidepool_results
     type(c_ptr), private :: handle = c_null_ptr
   contains
     procedure :: open => store_open, simulations => store_simulations, runs => store_runs, run => store_run
-    procedure :: timeline_source => store_timeline_source, close => store_close
+    procedure :: timeline_source => store_timeline_source, wait => store_wait, close => store_close
   end type
 
 contains
@@ -98,6 +98,24 @@ contains
     name = c_null_ptr
     if (present(run)) name = stored(run, letters)
     status = r_run_open(store%handle, to_c(simulation), name, opened%handle)
+  end function
+
+  ! The run of this process's job, once it is there. Without `timeout` it waits for ever.
+  integer function store_wait(store, opened, simulation, timeout) result(status)
+    class(tidepool_store), intent(in) :: store
+    type(tidepool_results_run), intent(out) :: opened
+    character(*), intent(in) :: simulation
+    real, intent(in), optional :: timeout
+    integer, parameter :: timed_out = 8
+    real, parameter :: longest = 1e6
+    real :: left
+    left = huge(left)
+    if (present(timeout)) left = merge(timeout, left, timeout >= 0)
+    do
+      status = r_wait(store%handle, to_c(simulation), int(1000*min(left, longest), c_int32_t), opened%handle)
+      left = left - longest
+      if (status /= timed_out .or. left <= 0) exit
+    end do
   end function
 
   ! A step's number is an integer of 32 or 64 bits, here and below.

@@ -105,6 +105,14 @@ module tidepool_results_c
       type(c_ptr), intent(inout) :: opened
     end function
 
+    integer(c_int) function r_wait(results, simulation, timeout_ms, opened) bind(c, name="tidepool_results_wait")
+      import
+      type(c_ptr), value :: results
+      character(kind=c_char), intent(in) :: simulation(*)
+      integer(c_int32_t), value :: timeout_ms
+      type(c_ptr), intent(inout) :: opened
+    end function
+
     integer(c_int) function r_run_skip_deleted(run, opened) bind(c, name="tidepool_results_run_skip_deleted")
       import
       type(c_ptr), value :: run

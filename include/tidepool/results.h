@@ -51,6 +51,10 @@ TIDEPOOL_API tidepool_status tidepool_results_dataset_json(const tidepool_result
 TIDEPOOL_API tidepool_status tidepool_results_run_open(const tidepool_results* results,
                                                        const char* simulation, const char* run,
                                                        tidepool_results_run** opened);
+/* Waits for the run of the job that this process is part of, as under `tidepool run`, and opens it. Outside
+ * any job that is the newest, once there is one. TIDEPOOL_TIMEOUT comes only once the store has answered. */
+TIDEPOOL_API tidepool_status tidepool_results_wait(const tidepool_results* results, const char* simulation,
+                                                   uint32_t timeout_ms, tidepool_results_run** opened);
 TIDEPOOL_API void tidepool_results_run_close(tidepool_results_run* run);
 /* Without its simulation's. Owned by the handle. */
 TIDEPOOL_API const char* tidepool_results_run_name(const tidepool_results_run* run);

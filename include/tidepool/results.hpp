@@ -338,6 +338,14 @@ class Results {
     return Run(opened);
   }
 
+  // The run of this process's job, as tidepool_results_wait() finds it. Throws TIDEPOOL_TIMEOUT.
+  [[nodiscard]] Run wait(const std::string& simulation, std::chrono::milliseconds timeout) const {
+    const auto timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(timeout.count(), 0, UINT32_MAX));
+    tidepool_results_run* opened = nullptr;
+    check(tidepool_results_wait(handle_.get(), simulation.c_str(), timeout_ms, &opened));
+    return Run(opened);
+  }
+
   // Each step's number, with the run to read it from.
   [[nodiscard]] std::vector<std::pair<int64_t, std::string>> timeline(const std::string& simulation) const {
     detail::HandedOut<const char*> runs;

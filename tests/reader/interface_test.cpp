@@ -38,6 +38,18 @@ TEST_F(Interface, ListsRunsAndWaitsForSteps) {
   EXPECT_EQ(status_thrown_by([&] { return results.run("other"); }), TIDEPOOL_NOT_FOUND);
 }
 
+TEST_F(Interface, AWaitForARunIsForThatOfTheReadersJob) {
+  small_run("monday", 0, 1, 1).close();
+  const tidepool::Results results(folder);
+  EXPECT_EQ(results.wait("sim", 0ms).name(), "monday");
+  setenv("TIDEPOOL_RUN", "tuesday", 1);
+  EXPECT_EQ(status_thrown_by([&] { return results.wait("sim", 1ms); }), TIDEPOOL_TIMEOUT);
+  small_run("tuesday", 0, 1, 2);
+  small_run("wednesday", 0, 1, 3);
+  EXPECT_EQ(results.wait("sim", 0ms).name(), "tuesday");
+  unsetenv("TIDEPOOL_RUN");
+}
+
 TEST_F(Interface, AWaitPassesOverADeletedStepOnlyIfItIsAskedTo) {
   small_run("a", 0, 3, 1);
   const tidepool::Run run = tidepool::Results(folder).run("sim");

@@ -108,4 +108,8 @@ std::vector<OpenedRun> read_opened_runs(const std::filesystem::path& notes) {
   return runs;
 }
 
+std::vector<OpenedRun> runs_opened_by_job(const Surroundings& surroundings) {
+  return read_opened_runs(surroundings.text(kNotesVariable));
+}
+
 }  // namespace tp

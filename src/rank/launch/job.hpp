@@ -46,5 +46,7 @@ struct OpenedRun {
 bool note_opened_run(const OpenedRun& opened, const Surroundings& surroundings);
 void forget_opened_run(const OpenedRun& opened, const Surroundings& surroundings);
 std::vector<OpenedRun> read_opened_runs(const std::filesystem::path& notes);
+// The same, for a process of the job.
+std::vector<OpenedRun> runs_opened_by_job(const Surroundings& surroundings);
 
 }  // namespace tp

@@ -169,6 +169,21 @@ bool may_be_of_a_submitted_job(std::string_view job, std::string_view run) {
 
 std::string find_job(const Surroundings& surroundings) { return RunChooser(surroundings).ended_together(); }
 
+BatchOfRun batch_of_run(const std::string& run, const Surroundings& surroundings) {
+  constexpr size_t kKeyDigits = 12;
+  const std::string own = in_batch_job(surroundings, "#");
+  const size_t launch = own.find('#');
+  const auto is_digit = [](unsigned char letter) { return std::isxdigit(letter) != 0; };
+  const size_t job_end = run.find_first_not_of("0123456789");
+  if (launch == 0 || job_end == 0 || job_end == std::string::npos || run[job_end] != '.' ||
+      std::ranges::search_n(run, kKeyDigits, true, {}, is_digit).empty())
+    return BatchOfRun::kUnknown;
+  if (!run.starts_with(own.substr(0, launch))) return BatchOfRun::kAnother;
+  const std::string rest = run.substr(std::min(run.find_first_of(".-", launch), run.size())) + '-';
+  const std::string restarts = own.substr(launch + 1);
+  return restarts.empty() || rest.starts_with(restarts + '-') ? BatchOfRun::kThis : BatchOfRun::kAnother;
+}
+
 std::string fresh_run(const Surroundings& surroundings) {
   return in_batch_job(surroundings, label("run", surroundings.process));
 }

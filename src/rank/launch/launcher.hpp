@@ -56,6 +56,14 @@ bool may_be_of_a_submitted_job(std::string_view job, std::string_view run);
 // The same in all the processes that a launcher or batch system will end together. Empty under neither.
 std::string find_job(const Surroundings& surroundings);
 
+enum class BatchOfRun : uint8_t {
+  kUnknown,  // The name does not tell, or this process is in no batch job.
+  kThis,
+  kAnother,  // Or this one, before it was requeued.
+};
+// Which batch job a default run's name shows.
+BatchOfRun batch_of_run(const std::string& run, const Surroundings& surroundings);
+
 // A name that no other job has.
 std::string fresh_run(const Surroundings& surroundings);
 

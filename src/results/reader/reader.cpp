@@ -11,16 +11,6 @@ namespace tp {
 
 namespace {
 
-// Such as "77.3.0-5f0c2a91be34" or "77.run1.0-mpi5f0c2a91be34".
-bool is_with_key(std::string_view run, std::string_view stem) {
-  constexpr size_t kKeyDigits = 12;
-  if (run.size() <= stem.size() + kKeyDigits || !run.starts_with(stem) || run[stem.size()] != '-')
-    return false;
-  const std::string_view key = run.substr(stem.size() + 1);
-  return key.find('-') == std::string_view::npos &&
-         key.find_first_not_of("0123456789abcdef", key.size() - kKeyDigits) == std::string_view::npos;
-}
-
 bool is_url(const std::string& location) { return location.find("://") < location.find('/'); }
 
 Result<std::string> store_location(const std::string& location) {
@@ -37,6 +27,15 @@ Result<std::string> store_location(const std::string& location) {
 }
 
 }  // namespace
+
+bool is_with_key(std::string_view run, std::string_view stem) {
+  constexpr size_t kKeyDigits = 12;
+  if (run.size() <= stem.size() + kKeyDigits || !run.starts_with(stem) || run[stem.size()] != '-')
+    return false;
+  const std::string_view key = run.substr(stem.size() + 1);
+  return key.find('-') == std::string_view::npos &&
+         key.find_first_not_of("0123456789abcdef", key.size() - kKeyDigits) == std::string_view::npos;
+}
 
 std::shared_ptr<Store> borrow_store(Store& store) { return {std::shared_ptr<Store>(), &store}; }
 

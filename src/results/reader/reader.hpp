@@ -12,6 +12,9 @@ namespace tp {
 std::shared_ptr<Store> borrow_store(Store& store);
 Run borrow_run(Store& store, RunInfo info);
 
+// Whether the name is `stem` and a launch's key, as "77.3.0-5f0c2a91be34" or "77.run1.0-mpi5f0c2a91be34" are.
+bool is_with_key(std::string_view run, std::string_view stem);
+
 class Reader {
  public:
   explicit Reader(std::shared_ptr<Store> store, std::string location = {})

@@ -54,6 +54,7 @@ _timeline = _bind("timeline", _P, c_char_p, _P, _P, _P)
 _timeline_source = _bind("timeline_source", _P, c_char_p, c_int64, _P)
 _dataset_json = _bind("dataset_json", _P, c_char_p, c_char_p, c_int, _P)
 _run_open = _bind("run_open", _P, c_char_p, c_char_p, _P)
+_wait = _bind("wait", _P, c_char_p, c_uint32, _P)
 _run_json = _bind("run_json", _P, _P)
 _run_steps = _bind("run_steps", _P, _P, _P)
 _run_ended = _bind("run_ended", _P, _P)
@@ -192,12 +193,18 @@ class StoreHandle:
 
 
 class RunHandle:
-    """The run that is named, or the newest. With `source_of`, the one that gives the timeline that step."""
+    """The run that is named, or the newest. With `source_of`, the one that gives the timeline that step.
+
+    With `of_job`, the one of this process's job, or else it raises Timeout.
+    """
 
     @_asks_store
-    def __init__(self, store: StoreHandle, name: str, run: str | None = None, source_of: int | None = None):
+    def __init__(self, store: StoreHandle, name: str, run: str | None = None, source_of: int | None = None,
+                 of_job: bool = False):
         self.store = store
-        if source_of is None:
+        if of_job:
+            self.pointer = _handle(self, _run_close, _wait, store.pointer, name, 0)
+        elif source_of is None:
             self.pointer = _handle(self, _run_close, _run_open, store.pointer, name, run)
         else:
             self.pointer = _handle(self, _run_close, _timeline_source, store.pointer, name, source_of)

@@ -1,14 +1,19 @@
 """A store of results."""
 
+import math
 import os
+import sys
 import time
 from collections.abc import Iterator, Mapping
 
+from .. import errors
 from ._abandoning import time_limit
 from ._native import Missing, RunHandle, StoreHandle
 from ._series import polls
 from .run import Run
 from .timeline import Timeline
+
+REMARK_SECONDS = 60
 
 
 class Results(Mapping[str, Run]):
@@ -35,13 +40,29 @@ class Results(Mapping[str, Run]):
         """One sequence of steps across a simulation's runs."""
         return Timeline(self._store, name)
 
-    def wait(self, name: str, timeout: float | None = None) -> Run:
-        """`self[name]`, once the simulation has been declared. Raises Timeout after `timeout` seconds."""
+    def wait(self, name: str, timeout: float | None = None, *, run: str | int | None = None,
+             any_job: bool = False) -> Run:
+        """Waits for the run of the job that this process is part of, as under `tidepool run`.
+
+        Outside any job, or with `any_job`, that is `self[name]`, once there is one. With `run` it is that
+        run. Raises Timeout after `timeout` seconds.
+        """
         waits = polls(timeout, f"simulation {name!r}")
+        remark_at = time.monotonic() + REMARK_SECONDS
         with time_limit(timeout):
-            while name not in self:
-                time.sleep(next(waits))
-            return self[name]
+            while True:
+                try:
+                    return Run(RunHandle(self._store, name, None if run is None else str(run),
+                                         of_job=run is None and not any_job))
+                except (Missing, errors.Timeout) as error:
+                    cause = error
+                if time.monotonic() >= remark_at:
+                    remark_at = math.inf
+                    print(f"tidepool: still waiting: {cause}", file=sys.stderr)
+                try:
+                    time.sleep(next(waits))
+                except errors.Timeout as error:
+                    raise errors.Timeout(f"{error}: {cause}") from None
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._store.simulations())

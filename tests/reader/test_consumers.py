@@ -1,0 +1,55 @@
+"""Which run a consumer gets, if earlier jobs have written its simulation."""
+
+import os
+import sys
+
+import pytest
+
+from support.build import TIDEPOOL, run_program
+
+PRODUCER = """
+import sys, tidepool
+with tidepool.connect(sys.argv[1] + "/pool.toml") as pool:
+    sim = pool.open(sys.argv[2], *sys.argv[4:], writer=0, writers=1)
+    with sim.step(0) as step:
+        step.put("day", sys.argv[3])
+    sim.finish(0)
+"""
+# If the producer comes last, the consumer starts it once it has had a look.
+CONSUMER = """
+import subprocess, sys, tidepool
+results, name = tidepool.results(sys.argv[1]), sys.argv[2]
+if sys.argv[3] == "consumer":
+    try:
+        sys.exit(f"it got {results.wait(name, timeout=0)}")
+    except TimeoutError as error:
+        assert "this job has opened no run" in str(error), error
+    assert results.wait(name, timeout=0, any_job=True).run == results[name].run
+producer = subprocess.Popen(sys.argv[4:])
+if sys.argv[3] == "producer":
+    producer.wait()
+print(*(step["day"][...] for step in results.wait(name, timeout=60).follow(timeout=60)))
+sys.exit(producer.wait())
+"""
+SLURM_JOB = {"SLURM_JOB_ID": "77"}
+# For each way: the words before the consumer, the variables of Monday's job and of Tuesday's, and the run.
+JOBS = {"run": ([TIDEPOOL, "run", "--"], {}, {}, []),
+        "run-named-by-program": ([TIDEPOOL, "run", "--"], {}, {}, ["mine"]),
+        "variable": ([], {"TIDEPOOL_RUN": "day-1"}, {"TIDEPOOL_RUN": "day"}, []),
+        "variable-and-program": ([], {"TIDEPOOL_RUN": "day-1"}, {"TIDEPOOL_RUN": "day"}, ["mine"]),
+        "slurm": ([], SLURM_JOB, {"SLURM_JOB_ID": "7"}, []),
+        "requeued": ([], SLURM_JOB, SLURM_JOB | {"SLURM_RESTART_COUNT": "1"}, []),
+        "pbs": ([], {"PBS_JOBID": "8.server"}, {"PBS_JOBID": "9.server"}, [])}
+
+
+@pytest.mark.parametrize("first", ["consumer", "producer"])
+@pytest.mark.parametrize("job", JOBS)
+def test_a_consumer_follows_the_job_that_it_was_started_with(shared_pool, monkeypatch, job, first):
+    monkeypatch.delenv("TIDEPOOL_RUN")
+    words, monday, tuesday, run = JOBS[job]
+    name = f"{job}-{first}"
+    producer = sys.executable, "-c", PRODUCER, shared_pool.dir, name
+    run_program(*words, *producer, "monday", env=os.environ | monday)
+    done = run_program(*words, sys.executable, "-c", CONSUMER, shared_pool.dir, name, first, *producer,
+                       "tuesday", *run, env=os.environ | tuesday)
+    assert done.stdout == "tuesday\n"
