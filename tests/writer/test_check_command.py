@@ -4,12 +4,13 @@ import pytest
 
 import tidepool
 from support.build import TIDEPOOL, run_program
-from support.launchers import MPICH_ON_TWO_HOSTS
-from writer.ranks import assert_passes, in_slurm_job, judged, launch, run
+from support.launchers import MPICH, MPICH_ON_TWO_HOSTS
+from writer.ranks import assert_passes, environment, in_slurm_job, judged, launch, run
+from writer.test_run_command import ONE_STEP, job, launches
 
 
-def check(pool, *words):
-    return run_program(TIDEPOOL, "check", pool.file, *words, check=False)
+def check(pool, *words, **variables):
+    return run_program(TIDEPOOL, "check", pool.file, *words, env=environment(**variables), check=False)
 
 
 def test_it_judges_the_newest_run_or_the_one_that_is_named(shared_pool):
@@ -33,6 +34,23 @@ def test_it_finds_all_runs_of_a_batch_job_by_its_number(shared_pool):
     verdict = check(shared_pool, "--run", "41.")
     assert verdict.returncode == 120 and "of sea/41." in verdict.stderr and "air/41." in verdict.stdout
     assert check(shared_pool, "air", "--run", "41.").returncode == 0
+
+
+def test_a_requeued_job_does_not_answer_for_its_earlier_attempt(shared_pool):
+    for restarts, blocks in (0, 2), (1, 1):
+        attempt = dict(SLURM_JOB_ID=52, SLURM_RESTART_COUNT=restarts)
+        run(shared_pool, "requeued", f"start({blocks}); put([0])", judged([], "--exec"), RANK=0, **attempt)
+        assert check(shared_pool, "--run", "52.", **attempt).returncode == (0 if restarts else 120)
+    assert check(shared_pool, "--run", "52.").returncode == 120
+
+
+@pytest.mark.parametrize("name, ending, status", [("outputs", "", 120), ("cases", "sim.finish({0})", 0)])
+def test_it_too_tells_of_launches_that_have_split_a_simulation(shared_pool, name, ending, status):
+    script = launches(shared_pool, name, MPICH, *((ONE_STEP + ending).format(step) for step in (0, 1)))
+    assert_passes(job(*judged(script, "--exec")))
+    for words in [name], [name, "--run", "run"]:
+        verdict = check(shared_pool, *words)
+        assert (verdict.returncode, "2 launches" in verdict.stderr) == (status, status != 0), verdict.stderr
 
 
 @pytest.mark.parametrize("words", [[], ["none"], ["--run", "none"]])

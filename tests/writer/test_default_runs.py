@@ -57,6 +57,24 @@ def test_a_launch_fails_unless_every_machine_has_the_run_s_name(shared_pool, tmp
     assert tidepool.results(shared_pool.store).run(name, "again").steps() == [0]
 
 
+def test_also_if_its_line_only_mentions_the_variable(shared_pool, tmp_path):
+    text = "start(2); put([0], rank)  # In TIDEPOOL_RUN"
+    refused = launch(through_ssh(tmp_path), 2, shared_pool, "mentioned", text, TIDEPOOL_RUN="ours")
+    assert refused.returncode != 0 and "mpirun -x TIDEPOOL_RUN" in refused.stderr
+
+
+def test_or_passes_it_to_only_one_of_its_programs(shared_pool, tmp_path):
+    def launch_both(*for_second):
+        program = ["-n", 1, *command(shared_pool, "coupled", "start(2); put([0], rank)")]
+        return run_program(*through_ssh(tmp_path)[:-2], "--host", "localhost", "-x", "TIDEPOOL_RUN", *program,
+                           ":", "--host", "127.0.0.2", "-x", "PYTHONPATH", *for_second, *program,
+                           env=environment(TIDEPOOL_RUN="ours"), check=False)
+
+    assert "mpirun -x TIDEPOOL_RUN" in launch_both().stderr
+    assert_passes(launch_both("-x", "TIDEPOOL_RUN"))
+    assert tidepool.results(shared_pool.store).run("coupled", "ours").steps() == [0]
+
+
 def assert_asks_for_a_name(rank, cause):
     assert rank.returncode != 0 and cause in rank.stderr and "tidepool run --" in rank.stderr, rank.stderr
 

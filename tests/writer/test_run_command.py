@@ -89,6 +89,20 @@ def test_a_script_that_restarts_its_solver_mixes_no_step(shared_pool, options, e
     assert steps(shared_pool, name) == [[]]
 
 
+def test_nor_does_one_whose_shell_becomes_the_second_attempt(shared_pool):
+    first, second = (plain_rank(shared_pool, "become", rank, f"start(2); put([0], rank, value={rank})")
+                     for rank in (0, 1))
+    assert_told(job(*judged(), "sh", "-c", f"{first}; exec {second}"), "ended before this one began")
+    assert steps(shared_pool, "become") == [[]]
+
+
+def test_but_a_shell_may_become_a_slow_peer(shared_pool):
+    first, second = (plain_rank(shared_pool, "peer", rank, "time.sleep(2 * rank); start(2); put([0], rank)")
+                     for rank in (0, 1))
+    assert_quiet(job(*judged(), "sh", "-c", f"{first} & exec {second}"))
+    assert steps(shared_pool, "peer") == [[0]]
+
+
 def launches(pool, name, launcher, *texts):
     return ["sh", "-c", "\n".join(shlex.join(map(str, [*launcher, "-n", 2, *command(pool, name, text)]))
                                   for text in texts)]

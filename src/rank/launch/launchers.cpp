@@ -24,6 +24,19 @@ bool is_hydra_proxy(const ProcessInfo& process) {
   return program_of(process).ends_with("pmi_proxy") || !option_of(process, "--proxy-id").empty();
 }
 
+// For each of the programs that colons divide on mpirun's line, since -x holds for only one.
+std::vector<bool> exports_of_run_variable(const ProcessInfo& mpirun) {
+  std::vector<bool> exports{false};
+  std::string_view before;
+  for (const std::string& word : mpirun.arguments) {
+    if (word == ":") exports.push_back(false);
+    if ((before == "-x" || before == "--x") && word.substr(0, word.find('=')) == kRunVariable)
+      exports.back() = true;
+    before = word;
+  }
+  return exports;
+}
+
 // A process that has started all the ranks makes any id unique.
 void identify_by(const ProcessInfo* starter, LauncherFacts& facts) {
   if (starter == nullptr) return;
@@ -125,13 +138,12 @@ class Launchers {
 
   // Only the ranks beside mpirun can have a variable that the others lack.
   [[nodiscard]] bool passes_run_variable(const ProcessInfo* launcher) const {
-    const auto names_it = [](const std::string& words) {
-      return words.find(kRunVariable) != std::string::npos;
-    };
-    if (names_it(text("OMPI_MCA_mca_base_env_list"))) return true;
+    if (text("OMPI_MCA_mca_base_env_list").find(kRunVariable) != std::string::npos) return true;
     if (launcher == nullptr) return false;
-    return program_of(*launcher) == "orted" || program_of(*launcher) == "prted" ||
-           ancestry_.differs(*launcher, {kRunVariable}) || std::ranges::any_of(launcher->arguments, names_it);
+    if (program_of(*launcher) == "orted" || program_of(*launcher) == "prted") return true;
+    const std::vector<bool> exports = exports_of_run_variable(*launcher);
+    if (std::ranges::count(exports, true) > 0) return std::ranges::count(exports, false) == 0;
+    return ancestry_.differs(*launcher, {kRunVariable});
   }
 
   // MPICH and Intel MPI. MPICH puts nothing about the launch in the environment, and a word on its PMI socket

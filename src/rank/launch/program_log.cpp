@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <sstream>
 
 #include "common/base/digest.hpp"
 #include "rank/launch/job.hpp"
@@ -28,10 +29,11 @@ std::string path_of_log(const Surroundings& surroundings) {
   return job && target.starts_with("/memfd:" + name_of_log(job->name)) ? path : "";
 }
 
-std::optional<ProcessInfo> own_program(const Surroundings& surroundings) {
+// The process that began this program, and then its ancestors.
+std::vector<ProcessInfo> own_lineage(const Surroundings& surroundings) {
   const Ancestry ancestry(surroundings);
-  if (ancestry.processes().empty()) return std::nullopt;
-  return ancestry.processes()[ancestry.program()];
+  const std::span<const ProcessInfo> lineage = ancestry.processes().subspan(ancestry.program());
+  return {lineage.begin(), lineage.end()};
 }
 
 uint64_t hash_of_run(const RunId& run) { return checksum(bytes_of(run.name + '\0' + run.run)); }
@@ -46,27 +48,40 @@ std::map<std::string, std::string> start_program_log(const std::string& job) {
 }
 
 bool follows_another_program(const RunId& run, const Surroundings& surroundings) {
-  const std::optional<ProcessInfo> own = own_program(surroundings);
-  if (!own) return false;
+  const std::vector<ProcessInfo> lineage = own_lineage(surroundings);
+  if (lineage.empty()) return false;
+  const ProcessInfo& own = lineage.front();
+  Instant began = own.began;
   std::map<std::pair<uint32_t, uint64_t>, Instant> last_alive;  // By process and birth.
   std::ifstream log(path_of_log(surroundings));
-  uint64_t of_run = 0;
-  std::pair<uint32_t, uint64_t> program;
-  for (Instant::rep alive = 0; log >> of_run >> program.first >> program.second >> alive;) {
-    if (of_run == hash_of_run(run)) last_alive[program] = Instant(Instant::duration(alive));
+  for (std::string line; std::getline(log, line);) {
+    std::istringstream words(line);
+    uint64_t of_run = 0;
+    std::pair<uint32_t, uint64_t> program;
+    Instant::rep ticks = 0;
+    if (!(words >> of_run >> program.first >> program.second >> ticks) || of_run != hash_of_run(run))
+      continue;
+    const Instant alive = last_alive[program] = Instant(Instant::duration(ticks));
+    // A shell may become its last command, which then began later than its process.
+    for (uint64_t birth = 0, stack = 0; words >> birth >> stack;) {
+      if (birth == own.birth && stack != own.stack) began = std::max(began, alive);
+    }
   }
-  if (last_alive.contains({own->pid, own->birth})) return false;
+  if (last_alive.contains({own.pid, own.birth})) return false;
   return std::ranges::any_of(last_alive, [&](const auto& other) {
-    return other.second < own->began && !is_running(other.first.first, other.first.second);
+    return other.second <= began && !is_running(other.first.first, other.first.second);
   });
 }
 
 void log_program(const RunId& run, const Surroundings& surroundings) {
-  const std::optional<ProcessInfo> own = own_program(surroundings);
-  if (!own) return;
-  std::ofstream(path_of_log(surroundings), std::ios::app)
-      << fmt::format("{} {} {} {}\n", hash_of_run(run), own->pid, own->birth,
-                     std::chrono::steady_clock::now().time_since_epoch().count());
+  const auto now = std::chrono::steady_clock::now();
+  const std::vector<ProcessInfo> lineage = own_lineage(surroundings);
+  if (lineage.empty()) return;
+  std::string line = fmt::format("{} {} {} {}", hash_of_run(run), lineage.front().pid, lineage.front().birth,
+                                 now.time_since_epoch().count());
+  for (const ProcessInfo& ancestor : std::span(lineage).subspan(1))
+    line += fmt::format(" {} {}", ancestor.birth, ancestor.stack);
+  std::ofstream(path_of_log(surroundings), std::ios::app) << line + '\n';
 }
 
 }  // namespace tp
