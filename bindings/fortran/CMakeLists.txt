@@ -6,8 +6,8 @@ endif()
 if(NOT DEFINED TIDEPOOL_FORTRAN_FAULT AND NOT CMAKE_CROSSCOMPILING)
   try_run(TIDEPOOL_FORTRAN_FAULT compiled SOURCES ${CMAKE_CURRENT_SOURCE_DIR}/compiler_check.f90)
   if(NOT compiled OR TIDEPOOL_FORTRAN_FAULT)
-    message(WARNING "${CMAKE_Fortran_COMPILER} gives wrong values for state%z%re and state%z%im within associate "
-      "or reshape, in any program. Write real(state%z) and aimag(state%z), or use gfortran 14 or later. "
+    message(WARNING "${CMAKE_Fortran_COMPILER} gives wrong values for state%z%re and state%z%im as arguments, "
+      "in associate and in reshape, in any program. Write real(state%z) and aimag(state%z), or use gfortran 14 or later. "
       "See docs/writing-reference.md#arrays.")
   endif()
 endif()

@@ -17,3 +17,5 @@
 Origins, spacings and attributes now have an assumed rank too, so there `z%im` stops the compiler where it used to give other numbers.
 
 **Test.** `tests/client/test_fortran_arguments.py::test_the_imaginary_part_of_an_array_compiles_as_data`, which is expected to fail.
+
+**A limit.** A tester found the crash for every `%im` of an array that is passed directly, and none under gfortran 14.4, with the same module. `(z%im)` in brackets works too. A crash of the compiler stores nothing.

@@ -11,3 +11,5 @@ Of six forms of dummy argument that were tried, only the two with `contiguous` g
 **Test.** `test_fortran_puts_the_real_part_of_a_component`. `test_fortran_puts_a_transposed_component` is expected to fail.
 
 **Cost.** None.
+
+**A limit.** A second reader found no other way to learn which component is meant, short of the copies above. The call is refused, so no wrong value is stored.

@@ -18,3 +18,7 @@ So it does with `%im`: in a program with no library, `print *, q` and `print *, 
 **Why no fix exists.** `bindings/fortran/compiler_check.f90` uses no library, and gets the wrong values under gfortran 12.2 and the right ones under 14.4 and 16.2.
 The array that reaches the module has a plain array's element size, type, span and stride, and a correct program may pass the same bytes in the same way. So no check at run time can tell the two apart.
 Refusing to build with that compiler would take Fortran from every user of Debian 12, for a form whose other uses in their own code are wrong too. The build runs that program, and warns if it fails.
+
+**Tried against that proof.** A tester put 57 forms of a part or component through the real module. gfortran 14.4 stored all rightly. 12.2 stored nine wrongly, and each time the program's own `print` gave the same wrong values.
+They go beyond `associate` and `reshape`: `cshift`, `pack` and `spread` of `state%z%im`, and either part as the assumed-shape argument of the program's own routine. `pack` gives the real parts in a new array, so nothing is left to detect.
+No option mended the check: `-O0` to `-O3`, `-frepack-arrays`, `-f[no-]inline-arg-packing`, `-fno-frontend-optimize`, `-fstack-arrays`, `-fcheck=all` and `-std=f2018`. Both this and the refusal of a matrix are limits.

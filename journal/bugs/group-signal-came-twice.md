@@ -30,3 +30,5 @@ The tests that signal each process repeat a trial in which they themselves took 
 
 **`--exec`** leaves no process between the sender and the job, so each signal arrives once (`test_with_exec_the_job_is_the_only_process_and_gets_each_signal_once`). Only a parent can change a job's status, so the check is then a second command, `tidepool check`.
 It is not the default: a user who forgot that command would lose status 120 in every job, while the doubled signal takes a sender that picks exactly two of five processes. For the default form the limit stands, by the trials above.
+
+**Tried against the limit,** by a second reader, on paper. The signal's information names its sender and not its other targets. A job that keeps the command's id, with a forked watcher, is `--exec`, and the watcher cannot set the status. Dropping every signal would lose those for only the command.

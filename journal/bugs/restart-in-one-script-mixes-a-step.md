@@ -29,6 +29,9 @@ A trial confirmed the order. With the second attempt's rank 1 first, the mixed s
 That promise is now `--share`'s alone. By default [each launch has its own run](../computed-runs.md), each rank one program, and a plain process that begins after another writer has ended is refused.
 `test_a_script_that_restarts_its_solver_mixes_no_step` and `test_two_launches_of_one_job_share_no_step` pass.
 
+A tester mixed a step with `bash -c 'first; second'`. Bash becomes its last command, whose process had therefore begun before the first. Each writer now also notes which programs its ancestors run,
+and a program began no earlier than its process was last seen running another (`test_nor_does_one_whose_shell_becomes_the_second_attempt`).
+
 ## What has no fix
 
 Two simulations can still have one key. The second's rank 1 then completes a step of the first's rank 0, if the first's rank 1 never opened the run and the second's rank 0 has not yet.
