@@ -88,9 +88,7 @@ TEST_F(Chain, ARunIsMarkedUntilItIsPutAwayWithNothingUnpublished) {
 TEST_F(Chain, WhatWasParkedWhileTheFolderWasAwayComesBackWithIt) {
   resume();
   const Buffer declaration = files.read_all(layout::declaration(id)).value();
-  Declaration namesake = run.declaration;
-  namesake.id.uid = RunUid{8};
-  ASSERT_TRUE(files.put(layout::declaration(id), {wrap(FileKind::kRunInfo, RunInfo{namesake})}));
+  ASSERT_TRUE(discard_declaration(files, id));
   put_away(EpochKind::kParked, {.blocks = {{0, 1}}});
   EXPECT_FALSE(files.has(layout::epoch(id, 2)));
   EXPECT_EQ(create_epoch(files, run, next(EpochKind::kOpen, first)).error().code, Code::kClosed);

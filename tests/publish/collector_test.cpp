@@ -50,7 +50,7 @@ class Collecting : public ::testing::Test {
   sim::StoreWorkers workers{files, process};
   Node node{{}, process, network, kv, workers, workers};
   Declaration declaration =
-      normalize({{"sim", "0"}, 0, 1, {{.name = "f", .shape = {3, 5, 10}, .blocks = 1}}}).value();
+      normalize({{"sim", "0", RunUid{7}}, 0, 1, {{.name = "f", .shape = {3, 5, 10}, .blocks = 1}}}).value();
   RunWriter writer{files, declaration};
 };
 

@@ -67,7 +67,7 @@ class Holding : public ::testing::Test {
 
   Surroundings world;
   Declaration declaration =
-      normalize({{"sim", "0"}, 0, 1, {{.name = "f", .shape = {3, 5, 10}, .blocks = 8}}}).value();
+      normalize({{"sim", "0", RunUid{7}}, 0, 1, {{.name = "f", .shape = {3, 5, 10}, .blocks = 8}}}).value();
   RunWriter writer{world.files, declaration};
   const StepName step{declaration.id, 0};
   Holder first{world, 0};
@@ -210,7 +210,7 @@ TEST_F(Holding, IntakeWithTimeToSpareHoldsNoPack) {
 
 TEST_F(Holding, ARunThatAsksForManyStepsDoesNotKeepAnotherWaiting) {
   constexpr StepIndex kSteps = 100;
-  const Declaration other = normalize({{"other", "0"}, 0, 1, declaration.fields}).value();
+  const Declaration other = normalize({{"other", "0", RunUid{8}}, 0, 1, declaration.fields}).value();
   RunWriter other_writer{world.files, other};
   std::vector<Record> records;
   for (StepIndex index = 0; index < kSteps; ++index) records.push_back(writer.record(index, 0, 1));

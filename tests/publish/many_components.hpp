@@ -13,7 +13,7 @@ inline Declaration with_many_components(uint32_t blocks) {
                         .shape = {1, 1, 2 * uint64_t{blocks}},
                         .dtype = with_components(Dtype::kFloat32, kMaxComponents),
                         .blocks = blocks};
-  return normalize({{"sim", "0"}, 0, 1, {field}}).value();
+  return normalize({{"sim", "0", RunUid{7}}, 0, 1, {field}}).value();
 }
 
 inline Record record_of_two_cells(const Declaration& declaration, Slot slot) {

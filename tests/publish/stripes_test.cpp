@@ -78,7 +78,7 @@ class Striping : public ::testing::Test {
 
   Surroundings world;
   Declaration declaration =
-      normalize({{"sim", "0"}, 0, 1, {{.name = "f", .shape = {3, 50, 100}, .blocks = 4}}}).value();
+      normalize({{"sim", "0", RunUid{7}}, 0, 1, {{.name = "f", .shape = {3, 50, 100}, .blocks = 4}}}).value();
   RunWriter writer{world.files, declaration};
   const StepName step{declaration.id, 0};
   const std::vector<Record> records{writer.record(0, 0, 1), writer.record(0, 1, 1), writer.record(0, 2, 1)};

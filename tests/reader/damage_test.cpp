@@ -16,8 +16,8 @@ class Damage : public WithStore {
   size_t files_in(StepIndex step) { return store->list(layout::step_folder(id, step))->size(); }
   void lose(const std::string& key) { ASSERT_TRUE(store->remove(key)); }
 
-  const RunId id{"sim", "a"};
   RunWriter writer = small_run("a", 0, 4);
+  const RunId id = writer.id();
   const tp::Run run = reader.run("sim").value();
 };
 
@@ -51,20 +51,25 @@ TEST_F(Damage, TheMarkOfAClosedRunShowsTheLossOfStepsAfterItsSnapshot) {
 }
 
 TEST_F(Damage, ATimelineFailsOnlyForALostStepThatIsPartOfIt) {
-  small_run("b", 20, 2, 2);
+  const RunId later = small_run("b", 20, 2, 2).id();
   lose(layout::manifest(id, 2));
   EXPECT_EQ(reader.timeline("sim")->size(), 2);
-  lose(layout::manifest({"sim", "b"}, 0));
+  lose(layout::manifest(later, 0));
   EXPECT_EQ(code_of(reader.timeline("sim")), Code::kCorrupt);
 }
 
 TEST_F(Damage, ALostDeclarationDoesNotBringBackAnOlderRun) {
-  small_run("b", 20, 2, 2);
-  lose(layout::declaration({"sim", "b"}));
-  EXPECT_EQ(code_of(reader.run("sim")), Code::kCorrupt);
-  EXPECT_EQ(code_of(reader.timeline("sim")), Code::kCorrupt);
-  EXPECT_TRUE(reader.run("sim", "a"));
-  writer.put(layout::deleted({"sim", "b"}), {});
+  const RunId later = small_run("b", 20, 2, 2).id();
+  for (const std::string& key : {layout::pointer(later, 0), layout::declaration(later)}) {
+    const Buffer bytes = store->read_all(key).value();
+    lose(key);
+    EXPECT_EQ(code_of(reader.run("sim")), Code::kCorrupt);
+    EXPECT_EQ(code_of(reader.timeline("sim")), Code::kCorrupt);
+    EXPECT_TRUE(reader.run("sim", "a"));
+    writer.put(key, {bytes});
+  }
+  lose(layout::declaration(later));
+  writer.put(layout::deleted(later), {});
   EXPECT_EQ(reader.run("sim").value().id(), id);
 }
 

@@ -83,9 +83,9 @@ class WithStore : public ::testing::Test {
 
   // Steps first_step, first_step + 10, ... of one small field "f" in four blocks.
   RunWriter small_run(const std::string& run, int64_t first_step, StepIndex published,
-                      uint64_t sequence = 1) {
+                      uint64_t sequence = 1, RunUid uid = RunUid::kUnknown) {
     RunWriter writer(
-        *store, {{"sim", run}, first_step, 10, {{.name = "f", .shape = {3, 5, 10}, .blocks = 4}}}, sequence);
+        *store, {{"sim", run, uid}, first_step, 10, {{.name = "f", .shape = {3, 5, 10}, .blocks = 4}}}, sequence);
     for (StepIndex step = 0; step < published; ++step) writer.publish(step, static_cast<int64_t>(step));
     return writer;
   }

@@ -73,7 +73,7 @@ TEST_F(Read, RefusesCellsOutsideTheFieldAndArraysOfAnotherSize) {
 
 TEST_F(Read, TellsDamageFromDeletion) {
   const Step step = publish({.name = "f", .shape = {4, 4, 4}});
-  ASSERT_TRUE(store->remove(layout::step_file({"sim", "0"}, 0, "all.pack")));
+  ASSERT_TRUE(store->remove(layout::step_file(reader.run("sim")->id(), 0, "all.pack")));
   EXPECT_EQ(code_of(read(step, {{}, {1, 1, 1}})), Code::kCorrupt);
   ASSERT_TRUE(remove_steps(*reader.run("sim"), 1));
   EXPECT_THAT(read(step, {{}, {1, 1, 1}}).error().message, HasSubstr("has been deleted"));

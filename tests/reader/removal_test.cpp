@@ -31,7 +31,7 @@ TEST_F(Removal, NeedsNoFolderAndKeepsOneMark) {
   const tp::Run run = reader.run("sim").value();
   for (const int64_t before : {1, 11}) ASSERT_TRUE(remove_steps(run, before));
   std::vector<std::string> names;
-  for (const auto& entry : std::filesystem::directory_iterator(folder / "sim/0"))
+  for (const auto& entry : std::filesystem::directory_iterator(folder / layout::run_folder(run.id())))
     names.push_back(entry.path().filename());
   EXPECT_THAT(names, ::testing::UnorderedElementsAre("declaration", "intact", "manifests", "steps",
                                                      "deleted-000000000000-000000000002"));
@@ -186,9 +186,9 @@ class EarlierRun : public WithStore {
     EXPECT_EQ(code_of(read_whole(run, run.declaration().step_number(step))), Code::kCorrupt);
   }
 
-  const RunId id{"sim", "0"};
+  const RunId id{"sim", "0", uid_of_earlier_run({"sim", "0"})};
   const PoolName pool{"id", "place"};
-  RunWriter writer = small_run("0", 0, 3);
+  RunWriter writer = small_run("0", 0, 3, 1, id.uid);
   const tp::Run run = declare_as_earlier_releases_did();
 };
 

@@ -56,11 +56,26 @@ inline Record too_large_for_float32(Record record) {
   return record;
 }
 
+// As release 0.3.1 did, for an id with RunUid::of_earlier_release().
+inline Result<> declare_as_earlier_release(Store& store, RunInfo info) {
+  info.has_intact_mark = info.knows_nesting = true;
+  const RunId& id = info.declaration.id;
+  return store.put(layout::intact(id), {}).and_then([&] {
+    return store.put(layout::declaration(id), {wrap(FileKind::kRunInfo, info)});
+  });
+}
+
+// A run whose id has no uid gets one that follows from its name.
 class RunWriter {
  public:
   RunWriter(Store& store, const Declaration& declaration, uint64_t sequence = 1)
       : store_(store), declaration_(normalize(declaration).value()) {
-    invariant(declare_run(store_, {declaration_, "", sequence}).has_value(), "the test's run is declared");
+    RunUid& uid = declaration_.id.uid;
+    if (uid == RunUid::kUnknown) uid = uid_from(static_cast<uint64_t>(uid_of_earlier_run(declaration_.id)));
+    const RunInfo info{declaration_, "", sequence};
+    invariant(uid.has_own_folder() ? declare_run(store_, info).has_value()
+                                   : declare_as_earlier_release(store_, info).has_value(),
+              "the test's run is declared");
   }
 
   [[nodiscard]] const RunId& id() const { return declaration_.id; }

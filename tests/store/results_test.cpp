@@ -95,14 +95,16 @@ TEST_F(Results, ListsRunsOldestFirstAndSkipsStrays) {
 }
 
 TEST_F(Results, ALostDeclarationIsNeitherAnAbsentRunNorDeclaredAnew) {
-  must(store_.put(layout::intact(jet_.id), {}));  // Its first opener died.
-  EXPECT_TRUE(fails_with(read_run_info(store_, jet_.id), Code::kNotFound));
-  EXPECT_EQ(must(declare_run(store_, {jet_, "ada"})).owner, "ada");
-  EXPECT_EQ(must(declare_run(store_, {jet_, "bo"})).owner, "ada");
-  must(store_.put(layout::manifest(jet_.id, 0), text("m")));
-  must(store_.remove(layout::declaration(jet_.id)));
-  EXPECT_TRUE(fails_with(list_runs(store_, jet_.id.name), Code::kCorrupt, "declaration: it is missing"));
-  EXPECT_TRUE(fails_with(declare_run(store_, {jet_}), Code::kCorrupt, "declaration: it is missing"));
+  Declaration jet = jet_;
+  jet.id.uid = RunUid{7};
+  must(store_.put(layout::intact(jet.id), {}));  // Its first opener died.
+  EXPECT_TRUE(fails_with(read_run_info(store_, jet.id), Code::kNotFound));
+  EXPECT_EQ(must(declare_run(store_, {jet, "ada"})).owner, "ada");
+  EXPECT_EQ(must(declare_run(store_, {jet, "bo"})).owner, "ada");
+  must(store_.put(layout::manifest(jet.id, 0), text("m")));
+  must(store_.remove(layout::declaration(jet.id)));
+  EXPECT_TRUE(fails_with(list_runs(store_, jet.id.name), Code::kCorrupt, "declaration: it is missing"));
+  EXPECT_TRUE(fails_with(declare_run(store_, {jet}), Code::kCorrupt, "declaration: it is missing"));
 }
 
 TEST_F(Results, ANewRunIsTheNewestWhicheverFoldersCameAndWent) {

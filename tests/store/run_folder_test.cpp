@@ -152,7 +152,6 @@ TEST_P(Namesakes, ALateFirstManifestDoesNotBlockTheName) {
 
 TEST_P(Namesakes, TheSecondRunCanBeRenamedAndOutlivesItsDeclaration) {
   const RunId second = replace(declare("r"), 0);
-  EXPECT_EQ(is_nested(second.uid), GetParam());
   std::filesystem::rename(scratch_.path / "jet/r", scratch_.path / "jet/final");
   const RunId renamed = must(identify_run(calm_, {"jet", "final"}));
   EXPECT_EQ(must(RunFolder(calm_, renamed).read_all(layout::manifest(renamed, 0))).text(),

@@ -12,6 +12,7 @@ import time
 from pathlib import Path, PurePosixPath
 
 NESTED_VERSION = 4  # Of a declaration.
+POINTER_KIND = 60
 ENVELOPE_BYTES = 24
 SHORT_TEXT = 0xA0  # In MessagePack, plus the length.
 LONG_TEXT_LENGTH_BYTES = {0xD9: 1, 0xDA: 2}
@@ -60,13 +61,25 @@ class RunPaths(_Parts):
                 raise UnknownRun(f"{store} should have one run of {name}, and has {runs}")
             [run] = runs
         self.home = self.store.root / name / run
-        self.declaration = self.home / "declaration"
-        if (declared := self.store.read(self.declaration)) is None:
+        first = self.home / "declaration"
+        if (declared := self.store.read(first)) is None:
             raise UnknownRun(f"{store} has no run {name}/{run}")
-        self.identity = [self.declaration]  # The files that tie the name to this run.
-        self.uid = _uid_in(declared)
-        is_nested = int.from_bytes(declared[6:8], "little") == NESTED_VERSION
-        folder = self.home / self.uid if is_nested else self.home
+        self.identity = []  # The files that tie the name to this run.
+        for self.pointer in reversed([first, *self.store.glob(self.home / "head" / "[0-9]*")]):
+            contents = self.store.read(self.pointer)
+            if int.from_bytes(contents[4:6], "little") != POINTER_KIND:  # A run of an earlier release.
+                self.uid, self.declaration, self.identity = _uid_in(declared), first, [first]
+                is_nested = int.from_bytes(declared[6:8], "little") == NESTED_VERSION
+                folder = self.home / self.uid if is_nested else self.home
+                break
+            self.uid = f"{int.from_bytes(contents[ENVELOPE_BYTES + 3:] or contents[-1:]):016x}"
+            folder = self.home / self.uid
+            self.declaration = folder / "declaration"
+            if self.store.glob(folder / "*") or self.store.glob(folder / "*" / "*"):
+                self.identity = [self.pointer, self.declaration]
+                break
+        else:
+            raise UnknownRun(f"no pointer of {name}/{run} in {store} leads to a run")
         super().__init__(folder, chain=folder)
 
     def set_aside(self, path):
@@ -89,7 +102,8 @@ class RunPattern(_Parts):
     """
 
     def __init__(self, store="", name="*", run="*"):
-        folder = PurePosixPath(store, name, run)
+        self.pointer = PurePosixPath(store, name, run, "declaration")
+        folder = PurePosixPath(store, name, run, "*")
         self.declaration = folder / "declaration"
         super().__init__(folder, chain=folder)
 

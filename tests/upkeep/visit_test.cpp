@@ -219,8 +219,8 @@ TEST(Visit, FollowsARuleThatRelease030HasSetLast) {
   InterruptedStore store = with_three_steps({}, {});
   for (const RunRule& rule : {RunRule{{}, 1}, RunRule{{.keep_last = 1}, 2}})
     ASSERT_TRUE(set_expiry_of_run(store, kJet, rule));
-  EXPECT_EQ(unwrap<Expiry>(FileKind::kExpiry, store.files.at("jet/0/expiry").span()), Expiry{.keep_last = 1});
-  store.files.at("jet/0/expiry") = wrap(FileKind::kExpiry, Expiry());
+  EXPECT_EQ(unwrap<Expiry>(FileKind::kExpiry, store.files.at(layout::run_folder(kJet) + "/expiry").span()), Expiry{.keep_last = 1});
+  store.files.at(layout::run_folder(kJet) + "/expiry") = wrap(FileKind::kExpiry, Expiry());
   EXPECT_EQ(catch_up(store), "");
   EXPECT_EQ(sight_of(run_in(store, kJet)), Sight({0, 1, 2}, false));
 }
@@ -231,7 +231,7 @@ TEST(Visit, FindsAnEarlierReleasesWindowsUnderTheRunsFormerName) {
   RunInfo earlier = run_in(store, kJet).info();
   earlier.knows_nesting = false;
   store.files.at(layout::declaration(kJet)) = wrap(FileKind::kRunInfo, earlier);
-  store.move_folder("jet/0/windows", "never-written");
+  store.move_folder(layout::run_folder(kJet) + "/windows", "never-written");
   store.move_folder("jet/0", "jet/1");
   EXPECT_EQ(visit_while_it_moves(store, {"jet", "1", kJet.uid}, {}), "");
   EXPECT_THAT(store.list("jet.over3/1").value(), ::testing::IsEmpty());
@@ -263,7 +263,7 @@ TEST(Visit, KnowsWindowsWithoutReceiptsByTheStepsThatThePoolDeleted) {
   InterruptedStore store = with_three_steps({{3}}, {.keep_last = 1});
   ASSERT_EQ(catch_up(store), "");
   store.move_folder("jet.over3", "archive");
-  store.move_folder("jet/0/windows", "never-written");
+  store.move_folder(layout::run_folder(kJet) + "/windows", "never-written");
   for (const StepIndex step : {0, 1})
     store.files.at(layout::digests(kJet, step)) = wrap(FileKind::kStepDigests, Digests());
   EXPECT_EQ(catch_up(store), "");

@@ -39,6 +39,14 @@ class Measure : public testing::Test {
     }
   }
 
+  RunId declare(RunUid uid) {
+    RunInfo info{sample_declaration(), "ann"};
+    info.declaration.id.uid = uid;
+    const RunId run = must(declare_with_uid(store, info)).declaration.id;
+    must(take_over_name(store, run, [] { return true; }));
+    return run;
+  }
+
   void put(const std::string& key, size_t bytes) const {
     std::filesystem::create_directories(scratch / folder_of(key));
     std::ofstream(scratch / key) << std::string(bytes, 'x');
@@ -46,7 +54,7 @@ class Measure : public testing::Test {
 
   [[nodiscard]] uint64_t on_disk() const {
     uint64_t bytes = 0;
-    for (const auto& file : std::filesystem::recursive_directory_iterator(scratch / layout::run_folder(id)))
+    for (const auto& file : std::filesystem::recursive_directory_iterator(scratch / layout::home_folder(id)))
       bytes += file.is_regular_file() ? file.file_size() : 0;
     return bytes;
   }
@@ -71,9 +79,7 @@ class Measure : public testing::Test {
 
   ScratchFolder scratch;
   ListedStore store{scratch.path};
-  RunId id = must(declare_run(store, {sample_declaration(), "ann"}).and_then([this](const RunInfo& info) {
-               return read_run_info(store, info.declaration.id);
-             })).declaration.id;
+  RunId id = declare(RunUid{7});
   Measuring how;
 };
 
@@ -109,6 +115,17 @@ TEST_F(Measure, AQuietRunCostsOneListingUntilAStepIsDeleted) {
   delete_step(0);
   EXPECT_EQ(measure(), on_disk());
   EXPECT_LE(store.calls, kFewCalls);
+}
+
+TEST_F(Measure, CountsAQuietRunAndTheOneThatTakesOverItsName) {
+  settle();
+  how.runs_in_use.emplace();
+  measure();
+  put(layout::step_file(declare(RunUid{8}), 0, "a.pack"), 5000);
+  measure();
+  ASSERT_EQ(how.before.size(), 2U);
+  const uint64_t pointer = must(store.read_all(layout::pointer(id, 1))).size();
+  EXPECT_EQ(how.before.begin()->second->bytes + how.before.rbegin()->second->bytes + pointer, on_disk());
 }
 
 TEST_F(Measure, GoesOnWhereItsListingsRanOut) {

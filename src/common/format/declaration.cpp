@@ -185,6 +185,7 @@ Result<> Declaration::check_block(StepIndex index, Slot slot, const Box& box) co
 }
 
 uint16_t RunInfo::format_version() const {
+  if (declaration.id.uid.has_own_folder()) return 5;
   if (is_nested(declaration.id.uid)) return 4;
   if (declaration.writers > 0 || declaration.attribute_bytes() > kShortAttributeBytes ||
       needs_version_3(declaration.attributes) ||

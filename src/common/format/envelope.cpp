@@ -39,7 +39,8 @@ const char* kind_name(uint16_t kind) {
 uint16_t newest_version(FileKind kind) {
   switch (kind) {
     case FileKind::kRunInfo:
-      return 4;
+    case FileKind::kPointer:
+      return 5;
     case FileKind::kStripe:
       return 3;
     case FileKind::kRecord:

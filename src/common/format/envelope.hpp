@@ -39,6 +39,7 @@ enum class FileKind : uint8_t {
   kVerdict = 43,
   kDigestsOfDeleted = 44,
   kLateDate = 50,
+  kPointer = 60,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

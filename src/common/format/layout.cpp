@@ -48,23 +48,35 @@ std::optional<std::string> unescape(std::string_view file_name) {
 std::string name_folder(std::string_view name) { return escape(name); }
 std::string owner(std::string_view name) { return name_folder(name) + "/.owner"; }
 std::string run_order(std::string_view name) { return name_folder(name) + "/.order"; }
-std::string home_folder(const RunId& run) { return name_folder(run.name) + '/' + escape(run.run); }
+
+std::string home_folder(const RunId& run) {
+  return name_folder(run.name) + '/' + escape(without_uid_in_name(run).run);
+}
 
 std::string run_folder(const RunId& run) {
-  if (!is_nested(run.uid)) return home_folder(run);
+  if (!run.uid.has_own_folder() && !is_nested(run.uid)) return home_folder(run);
   return fmt::format("{}/{:016x}", home_folder(run), static_cast<uint64_t>(run.uid));
 }
 
 std::optional<RunUid> uid_in(std::string_view folder_name) {
-  uint64_t uid = 0;
-  std::from_chars(folder_name.data(), folder_name.data() + folder_name.size(), uid, 16);
-  if (!is_nested(RunUid{uid}) || fmt::format("{:016x}", uid) != folder_name) return std::nullopt;
-  return RunUid{uid};
+  uint64_t number = 0;
+  std::from_chars(folder_name.data(), folder_name.data() + folder_name.size(), number, 16);
+  if (number == 0 || fmt::format("{:016x}", number) != folder_name) return std::nullopt;
+  return number == untagged(number) ? RunUid(number) : RunUid::of_earlier_release(number);
+}
+
+std::string declaration_folder(const RunId& run) {
+  return run.uid.has_own_folder() ? run_folder(run) : home_folder(run);
+}
+
+std::string pointer_folder(const RunId& name) { return home_folder(name) + "/head"; }
+
+std::string pointer(const RunId& name, uint64_t number) {
+  return number == 0 ? home_folder(name) + "/declaration" : pointer_folder(name) + '/' + numbered(number);
 }
 
 uint64_t folder_hash(const RunId& run) { return checksum(bytes_of(home_folder(run))); }
-std::string used_name(const RunId& run) { return fmt::format(".names/{:016x}", folder_hash(run)); }
-std::string declaration(const RunId& run) { return home_folder(run) + "/declaration"; }
+std::string declaration(const RunId& run) { return declaration_folder(run) + "/declaration"; }
 std::string closed(const RunId& run) { return run_folder(run) + "/closed"; }
 std::string manifest_folder(const RunId& run) { return run_folder(run) + "/manifests"; }
 std::string manifest(const RunId& run, StepIndex step) { return manifest_folder(run) + '/' + numbered(step); }
@@ -111,6 +123,7 @@ std::string successor(const RunId& run, uint64_t config) {
 
 std::string finished(const RunId& run) { return run_folder(run) + "/finished"; }
 std::string deleted(const RunId& run) { return run_folder(run) + "/deleted"; }
+std::string replaced(const RunId& run) { return run_folder(run) + "/replaced"; }
 std::string deleting(const RunId& run) { return run_folder(run) + "/deleting"; }
 std::string supersedes(const RunId& run) { return run_folder(run) + "/supersedes"; }
 

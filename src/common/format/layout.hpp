@@ -2,27 +2,30 @@
 //
 //   NAME/.owner
 //   NAME/.order                     (spares a new run a look at every older one's declaration)
-//   NAME/RUN/declaration
-//   NAME/RUN/closed                 (present once the run is closed; tells how it stood then)
-//   NAME/RUN/manifests/INDEX        (12 digits)
-//   NAME/RUN/steps/INDEX/FILE       (packs and attachments, and a whole step's index)
-//   NAME/RUN/numbers/INDEX_NUMBER   (empty; tells the number of a whole step)
-//   NAME/RUN/numbers/static         (empty; the first whole step has static fields)
-//   NAME/RUN/attributes/INDEX       (the attributes that a whole step changed)
-//   NAME/RUN/digests/INDEX          (those of a step that the pool has deleted)
-//   NAME/RUN/epochs/NUMBER          (12 digits; a link of the run's chain)
-//   NAME/RUN/ledgers/NUMBER         (12 digits; the snapshot that was made for that epoch)
-//   NAME/RUN/finished               (empty; its writers ended it)
-//   NAME/RUN/deleted                (empty; present once the whole run is deleted)
-//   NAME/RUN/deleted-FROM-TO        (empty; the steps from one index to just below the other are deleted)
-//   NAME/RUN/intact                 (empty; absent while steps are deleted from a store that takes no write)
-//   NAME/.launches/MARK/N           (12 digits; when that launch with the mark last showed life)
-//   NAME/.launches/MARK/seats/...   (which process started the launch's ranks on each machine)
-//   NAME/.launches/MARK/starters/...  (which launch each such process belongs to)
+//   NAME/RUN/declaration            (pointer 0: the uid of the first run that had this name)
+//   NAME/RUN/head/NUMBER            (later pointers)
+//   NAME/RUN/UID/                   (the run's folder)
 //   .unfinished/POOL/NOTE           (names a run that is open, or has unpublished blocks)
-//   .names/HASH                     (empty; a run has had this NAME/RUN, so the next is nested)
 //
-// A nested run has all but its declaration in NAME/RUN/UID.
+// In a run's folder:
+//
+//   declaration
+//   closed                 (present once the run is closed; tells how it stood then)
+//   manifests/INDEX        (12 digits)
+//   steps/INDEX/FILE       (packs and attachments, and a whole step's index)
+//   numbers/INDEX_NUMBER   (empty; tells the number of a whole step)
+//   numbers/static         (empty; the first whole step has static fields)
+//   attributes/INDEX       (the attributes that a whole step changed)
+//   digests/INDEX          (those of a step that the pool has deleted)
+//   epochs/NUMBER          (12 digits; a link of the run's chain)
+//   ledgers/NUMBER         (12 digits; the snapshot that was made for that epoch)
+//   finished               (empty; its writers ended it)
+//   deleted                (empty; present once the whole run is deleted)
+//   deleted-FROM-TO        (empty; the steps from one index to just below the other are deleted)
+//   intact                 (empty; absent while steps are deleted from a store that takes no write)
+//
+// A run of an earlier release has its declaration in place of pointer 0. Its other files are in NAME/RUN, or
+// in NAME/RUN/UID if it is nested.
 #pragma once
 
 #include "common/format/declaration.hpp"
@@ -41,10 +44,14 @@ std::string run_order(std::string_view name);
 std::string home_folder(const RunId& run);
 // Where this run's files are. Only a whole id tells.
 std::string run_folder(const RunId& run);
-// Of the nested run whose folder has this name.
+// Of the run whose folder has this name.
 std::optional<RunUid> uid_in(std::string_view folder_name);
-std::string used_name(const RunId& run);
+std::string pointer_folder(const RunId& name);
+std::string pointer(const RunId& name, uint64_t number);
 uint64_t folder_hash(const RunId& run);
+// It has the declaration and all other files.
+std::string declaration_folder(const RunId& run);
+// For a name alone, this is pointer 0, which every name in use has.
 std::string declaration(const RunId& run);
 std::string closed(const RunId& run);
 std::string manifest_folder(const RunId& run);
@@ -69,6 +76,8 @@ std::string free(const RunId& run, uint64_t generation);
 std::string successor(const RunId& run, uint64_t config);
 std::string finished(const RunId& run);
 std::string deleted(const RunId& run);
+// Empty. Another run may have taken over its name. It only tells a survey of usage to look for that.
+std::string replaced(const RunId& run);
 // Empty. `rm --all` has begun while the run was being closed, so closing need not wait for its blocks.
 std::string deleting(const RunId& run);
 // Empty. In a deleted run: the steps of older runs that it replaced stay out of the timeline.

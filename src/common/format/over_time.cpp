@@ -43,6 +43,13 @@ RunId id_of_windows(const RunId& source, uint32_t length) {
           uid_from(checksum(bytes_of(serialize(source.uid)), length))};
 }
 
+bool are_windows_of(const RunId& windows, const RunId& source, uint32_t length) {
+  const auto derived = static_cast<uint64_t>(id_of_windows(source, length).uid);
+  const auto number = static_cast<uint64_t>(windows.uid);
+  return is_nested(windows.uid) ? static_cast<uint32_t>(number) == static_cast<uint32_t>(derived)
+                                : number == derived;
+}
+
 bool is_name_of_windows(std::string_view simulation) {
   const size_t digits = simulation.find_last_not_of("0123456789") + 1;
   return digits < simulation.size() && simulation.substr(0, digits).ends_with(kWindowsInfix);

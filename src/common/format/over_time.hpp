@@ -51,5 +51,7 @@ std::string name_of_windows(const std::string& simulation, uint32_t length);
 bool is_name_of_windows(std::string_view simulation);
 // What a run's windows are declared as, unless another run has that name.
 RunId id_of_windows(const RunId& source, uint32_t length);
+// True if the uids say so, whichever release declared the windows.
+bool are_windows_of(const RunId& windows, const RunId& source, uint32_t length);
 
 }  // namespace tp

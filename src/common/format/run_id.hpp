@@ -10,20 +10,46 @@ namespace tp {
 
 // Drawn at random when the run is declared, and kept in its declaration. A copy of the run's folder has it
 // too, so only the whole RunId is unique.
-enum class RunUid : uint64_t { kUnknown = 0 };
+//
+// A run's keys must follow from its id alone, and earlier releases laid runs out in other ways. So the uid
+// also says which it is: theirs are stored as a number, and any other as an array of one number.
+class RunUid {
+ public:
+  static const RunUid kUnknown;
 
-inline RunUid uid_from(uint64_t random) { return RunUid{std::max<uint64_t>(random, 1)}; }
+  constexpr RunUid() = default;
+  constexpr explicit RunUid(uint64_t number) : number_(number), has_own_folder_(number != 0) {}
+  static constexpr RunUid of_earlier_release(uint64_t number) {
+    RunUid uid;
+    uid.number_ = number;
+    return uid;
+  }
 
-// A nested run keeps its files in a subfolder that is named for its uid, so that it shares no key with an
-// earlier run of its name. The uid's upper half says so, since every message and record carries that.
+  constexpr explicit operator uint64_t() const { return number_; }
+  // All of the run, with its declaration, is in NAME/RUN/UID.
+  [[nodiscard]] constexpr bool has_own_folder() const { return has_own_folder_; }
+  auto operator<=>(const RunUid&) const = default;
+
+  template <class Packer>
+  void msgpack_pack(Packer& packer) const {
+    if (has_own_folder_) packer.pack_array(1);
+    packer.pack(number_);
+  }
+  void msgpack_unpack(const msgpack::object& object);
+
+ private:
+  uint64_t number_ = 0;
+  bool has_own_folder_ = false;
+};
+inline constexpr RunUid RunUid::kUnknown{};
+
+// Release 0.3.1 kept all but the declaration of some runs in NAME/RUN/UID. Their uids have this upper half.
 constexpr uint64_t kNestedTag = 0x6e657374;
 inline bool is_nested(RunUid uid) { return static_cast<uint64_t>(uid) >> 32 == kNestedTag; }
-inline RunUid as_nested(RunUid drawn) { return RunUid{kNestedTag << 32 | static_cast<uint32_t>(drawn)}; }
-inline RunUid as_plain(RunUid drawn) {
-  return is_nested(drawn) ? RunUid{static_cast<uint64_t>(drawn) | uint64_t{1} << 63} : drawn;
-}
-// True if a run that was declared with `drawn` can have got this uid.
-inline bool comes_from(RunUid uid, RunUid drawn) { return uid == as_plain(drawn) || uid == as_nested(drawn); }
+// The number, changed if it has that tag by chance.
+inline uint64_t untagged(uint64_t number) { return number >> 32 == kNestedTag ? number | 1ULL << 63 : number; }
+
+inline RunUid uid_from(uint64_t random) { return RunUid{untagged(std::max<uint64_t>(random, 1))}; }
 
 // With RunUid::kUnknown it is only a name, which equals no run's id: it serves to find one.
 struct RunId {
@@ -46,6 +72,10 @@ struct RunId {
   // An id that was stored without a uid gets uid_of_earlier_run().
   void msgpack_unpack(const msgpack::object& object);
 };
+
+// A run that has lost its name to a later one is listed as RUN~UID. That id leads to the same files.
+RunId with_uid_in_name(RunId id);
+RunId without_uid_in_name(RunId id);
 
 // Earlier releases stored only the name, in declarations and journals alike.
 RunUid uid_of_earlier_run(const RunId& id);

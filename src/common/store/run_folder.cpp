@@ -1,34 +1,23 @@
 #include "common/store/run_folder.hpp"
 
-#include <cstdio>
-
 #include "common/format/layout.hpp"
 #include "common/store/declarations.hpp"
 #include "common/store/held_folder.hpp"
 #include "common/store/keys.hpp"
-#include "common/store/store_root.hpp"
 
 namespace tp {
 
 RunFolder::RunFolder(Store& store, RunId run)
-    : store_(store), run_(std::move(run)), home_(layout::home_folder(run_)) {}
+    : store_(store), run_(std::move(run)), folder_(layout::declaration_folder(run_)) {}
 
 // A name alone stands for whichever run has it.
 bool RunFolder::guards(const std::string& key) const {
-  return run_.uid != RunUid::kUnknown && is_within(home_, key);
+  return run_.uid != RunUid::kUnknown && is_within(folder_, key);
 }
 
 Result<> RunFolder::check() {
   if (run_.uid == RunUid::kUnknown) return {};
   return check_declaration(store_, run_, declaration_).map([this](uint64_t found) { declaration_ = found; });
-}
-
-// Steps and links come only after the ledger has marked the name.
-Result<> RunFolder::fence_off_namesakes(const std::string& key) {
-  if (is_name_marked_ || is_within(layout::epoch_folder(run_), key) ||
-      is_within(layout::steps_folder(run_), key))
-    return {};
-  return mark_name_used(store_, run_).map([this] { is_name_marked_ = true; });
 }
 
 // `call` is told whether the folder is held.
@@ -37,19 +26,14 @@ std::invoke_result_t<Call, bool> RunFolder::holding(const Call& call) {
   const Result<bool> can_hold = is_folder_store(store_);
   if (!can_hold) return fail(can_hold.error());
   if (!*can_hold) return call(false);
-  const HeldFolder held(home_);
+  const HeldFolder held(folder_);
   return call(true);
 }
 
 template <class Act>
 std::invoke_result_t<Act> RunFolder::change(const std::string& key, const Act& act) {
   if (!guards(key)) return act();
-  return holding([&](bool is_held) -> std::invoke_result_t<Act> {
-    // Deleting must work in a store that takes no write.
-    const Result<> fenced = is_held ? Result<>() : fence_off_namesakes(key);
-    if (!fenced && fenced.error().code != Code::kNoSpace) return fail(fenced.error());
-    return check().and_then(act);
-  });
+  return holding([&](bool /*is_held*/) { return check().and_then(act); });
 }
 
 // `is_own` says whether an answer can only be from this run's files.
@@ -103,7 +87,7 @@ Result<Buffer> RunFolder::read(const std::string& key, uint64_t offset, uint64_t
   return look(
       key, [&] { return store_.read(key, offset, size); },
       [&](const Buffer& /*bytes*/) {
-        return is_within(layout::steps_folder(run_), key) ||
+        return run_.uid.has_own_folder() || is_within(layout::steps_folder(run_), key) ||
                (is_nested(run_.uid) && is_within(layout::run_folder(run_), key));
       });
 }
@@ -122,19 +106,6 @@ Result<> RunFolder::sync(const std::string& folder) {
   const auto sync = [&] { return store_.sync(folder); };
   if (!guards(folder)) return sync();
   return holding([&](bool is_held) { return is_held ? check().and_then(sync) : sync(); });
-}
-
-Result<bool> rename_run(Store& store, const RunId& run, const std::string& name) {
-  if (Result<bool> is_folder = is_folder_store(store); is_folder != true) return is_folder;
-  const Result<Descriptor> root = store.root().and_then(&StoreRoot::open);
-  if (!root) return fail(root.error());
-  const std::string from = layout::home_folder(run);
-  const std::string to = layout::home_folder({run.name, name});
-  if (Result<bool> is_there = is_in_store(store, run); is_there != true) return is_there;
-  if (::renameat(root->number(), from.c_str(), root->number(), to.c_str()) == 0)
-    return store.sync(layout::name_folder(run.name)).map([] { return true; });
-  if (errno == ENOTEMPTY || errno == EEXIST || errno == ENOENT) return false;
-  return fail(Code::kUnavailable, "cannot rename {}: {}", from, std::generic_category().message(errno));
 }
 
 }  // namespace tp

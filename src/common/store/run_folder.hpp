@@ -2,9 +2,9 @@
 // then take its name. From then on each call on a key in that folder fails with removed_error(), and changes
 // nothing of the other run, however long it was paused or its request delayed:
 //
-// - In a folder store, the look at the declaration and the act go through one open folder.
-// - Elsewhere the name is marked as used before the act. The next run of that name is then nested, and has
-//   other keys.
+// - The keys have the run's uid, so no other run has them.
+// - In a folder store, the look at the declaration and the act go through one open folder. So an act follows
+//   a renamed folder and never makes one anew, and runs of earlier releases cannot reach each other either.
 //
 // Other keys pass through. It is cheap to make, and thread-safe.
 #pragma once
@@ -45,7 +45,6 @@ class RunFolder final : public ForwardingStore {
   [[nodiscard]] Result<Store*> target() const override { return &store_; }
 
   [[nodiscard]] bool guards(const std::string& key) const;
-  Result<> fence_off_namesakes(const std::string& key);
   template <class Call>
   std::invoke_result_t<Call, bool> holding(const Call& call);
   template <class Act>
@@ -55,14 +54,9 @@ class RunFolder final : public ForwardingStore {
 
   Store& store_;
   const RunId run_;
-  const std::string home_;
+  const std::string folder_;
   std::atomic<uint64_t> declaration_ = 0;  // The fingerprint of the one that was last found to be the run's.
-  std::atomic<bool> is_name_marked_ = false;
 };
-
-// Gives the run's folder another name, as a user may. False if the store has no rename, or that name is
-// taken. So rivals that want one name for a run move no namesake of it.
-Result<bool> rename_run(Store& store, const RunId& run, const std::string& name);
 
 // Makes `work(folder, args...)` a piece of work on the whole store, as Node::in_store() takes it.
 template <class Work>

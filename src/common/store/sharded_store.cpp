@@ -6,11 +6,28 @@
 #include <mutex>
 
 #include "common/base/digest.hpp"
+#include "common/format/layout.hpp"
 #include "common/store/exclusive.hpp"
 #include "common/store/keys.hpp"
 
 namespace tp {
 namespace {
+
+// The part of a key from its run's uid on. Nothing unless that run has a folder of its own.
+std::optional<std::string_view> from_uid_on(std::string_view key) {
+  const std::vector<std::string_view> parts = split(key, '/');
+  const std::optional<RunUid> uid = parts.size() > 2 ? layout::uid_in(parts[2]) : std::nullopt;
+  if (key.starts_with('.') || !uid || !uid->has_own_folder()) return std::nullopt;
+  return key.substr(parts[0].size() + parts[1].size() + 2);
+}
+
+// True if the first shard has this file, or all of this folder.
+bool is_in_catalog(std::string_view key) {
+  const std::vector<std::string_view> parts = split(key, '/');
+  if (key.starts_with('.')) return parts[0] == ".ledgers";
+  if (from_uid_on(key)) return parts.size() > 3 && parts[3] != "steps";
+  return parts.size() > 2 && parts[2] == "head";
+}
 
 class ShardedStore final : public Store {
  public:
@@ -66,6 +83,7 @@ class ShardedStore final : public Store {
 
   Result<std::vector<StoreEntry>> list(const std::string& folder) override {
     if (auto ready = ready_to_read(); !ready) return fail(ready.error());
+    if (is_in_catalog(folder)) return home_of(folder).list(folder);
     std::vector<std::future<Result<std::vector<StoreEntry>>>> listings;
     listings.reserve(shards_.size());
     for (Store* part : parts()) {
@@ -82,6 +100,7 @@ class ShardedStore final : public Store {
   }
 
   Result<> sync(const std::string& folder) override {
+    if (is_in_catalog(folder)) return home_of(folder).sync(folder);
     for (Store* part : parts()) {
       if (auto synced = part->sync(folder); !synced) return synced;
     }
@@ -126,7 +145,7 @@ class ShardedStore final : public Store {
 
   // Part of the stored format.
   [[nodiscard]] size_t shard_of(const std::string& key) const {
-    return checksum(bytes_of(key)) % shards_.size();
+    return is_in_catalog(key) ? 0 : checksum(bytes_of(from_uid_on(key).value_or(key))) % shards_.size();
   }
   Store& home_of(const std::string& key) { return *shards_[shard_of(key)].store; }
 

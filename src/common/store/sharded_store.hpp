@@ -1,5 +1,6 @@
-// One store over several independent ones. A hash of its key places each file, so even one step's packs
-// spread over all of them.
+// One store over several independent ones. A hash places each file of a step, so even one step's packs spread
+// over all of them. It leaves the run's name out, so that a renamed run still reads. The first shard is the
+// catalog: it has the other files of runs. Any further file is placed by the hash of its whole key.
 #pragma once
 
 #include "common/store/shard_markers.hpp"

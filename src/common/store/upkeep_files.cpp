@@ -74,9 +74,13 @@ Result<> enlist_runs_of(Store& store, const std::string& name, const std::string
   return store.overlap(entries->size(), [&](size_t at) -> Result<> {
     const std::optional<std::string> run = layout::unescape((*entries)[at].name);
     if (!run || !(*entries)[at].is_folder) return {};
-    const Result<RunInfo> info = read_run_info(store, {name, *run});
-    if (!info) return is_damage(info.error()) ? Result<>() : fail(info.error());
-    return info->owner == user ? enlist_for_upkeep(store, info->declaration.id) : Result<>();
+    const Result<std::vector<RunInfo>> runs = runs_that_had_name(store, {name, *run});
+    if (!runs) return is_damage(runs.error()) ? Result<>() : fail(runs.error());
+    Result<> done;
+    for (const RunInfo& info : *runs) {
+      if (done && info.owner == user) done = enlist_for_upkeep(store, without_uid_in_name(info.declaration.id));
+    }
+    return done;
   });
 }
 

@@ -109,7 +109,7 @@ Result<std::optional<RunId>> find_source_of_windows(Store& store, const RunId& w
   const auto try_run = [&](const RunId& name) {
     const Result<RunId> run = identify_run(store, name);
     if (!run) source = fail(run.error());
-    if (run && comes_from(windows.uid, id_of_windows(*run, length).uid)) source = *run;
+    if (run && are_windows_of(windows, *run, length)) source = *run;
   };
   const auto search = [&](const std::string& folder, const auto& try_name) {
     if (!source || *source) return;
@@ -119,7 +119,7 @@ Result<std::optional<RunId>> find_source_of_windows(Store& store, const RunId& w
       if (const auto name = layout::unescape((*entries)[at].name)) try_name(*name);
     }
   };
-  try_run({source_of_windows(windows.name), windows.run});
+  try_run({source_of_windows(windows.name), without_uid_in_name(windows).run});
   search("", [&](const std::string& name) {
     if (name_of_windows(name, length) == windows.name)
       search(layout::name_folder(name), [&](const std::string& run) { try_run({name, run}); });

@@ -111,7 +111,7 @@ Result<> measure_run(Store& store, RunUsage& run, const std::vector<StoreEntry>&
   Listings folders;
   run.bytes = bytes_listed(entries);
   for (const StoreEntry& entry : entries) {
-    if (!entry.is_folder) continue;
+    if (!entry.is_folder || layout::uid_in(entry.name)) continue;
     const std::string key = layout::run_folder(run.id) + '/' + entry.name;
     Result<std::vector<StoreEntry>> inside = store.list(key);
     if (!inside) return fail(inside.error());
@@ -134,37 +134,50 @@ Result<> measure_run(Store& store, RunUsage& run, const std::vector<StoreEntry>&
   });
 }
 
-// Null if the folder is no run's. `id` is a guess at which run has it.
-Result<std::shared_ptr<const RunUsage>> usage_of(Store& store, const RunId& id, Measuring& how) {
-  const std::string folder = layout::run_folder(id);
-  const Result<std::vector<StoreEntry>> entries = store.list(folder);
-  if (!entries) return fail(entries.error());
+uint64_t outline_of(const std::vector<StoreEntry>& entries) {
   uint64_t outline = 0;
-  for (const StoreEntry& entry : *entries) outline = checksum(bytes_of(entry.name), outline);
-  std::shared_ptr<const RunUsage> before = how.before[id.run];
-  const auto has = [&](const std::string& key) {
-    return std::ranges::count(*entries, key.substr(folder.size() + 1), &StoreEntry::name) > 0;
-  };
-  const bool grows_without_writers = is_name_of_windows(id.name) && !has(layout::closed(id));
-  const bool is_unused = how.runs_in_use && !how.runs_in_use->contains(id.run) && !grows_without_writers;
-  if (before && before->is_quiet && before->outline == outline && is_unused) return before;
+  for (const StoreEntry& entry : entries) outline = checksum(bytes_of(entry.name), outline);
+  return outline;
+}
 
-  const Result<std::shared_ptr<RunUsage>> found = identify(store, id.by_name());
+bool is_at_rest(const std::shared_ptr<const RunUsage>& run, const Measuring& how) {
+  return run && run->is_quiet && how.runs_in_use && !how.runs_in_use->contains(run->id.run);
+}
+
+// `entries` are those of its folder now.
+bool is_unchanged(const std::shared_ptr<const RunUsage>& run, const std::vector<StoreEntry>& entries,
+                  const Measuring& how) {
+  if (!is_at_rest(run, how) || run->outline != outline_of(entries)) return false;
+  // Windows grow without writers.
+  return !is_name_of_windows(run->id.name) || std::ranges::count(entries, "closed", &StoreEntry::name) > 0;
+}
+
+// Null if the folder, which has these entries, is no run's. `id` has a uid if the folder's name tells it.
+// `name_bytes` are those of its pointers.
+Result<std::shared_ptr<const RunUsage>> usage_of(Store& store, const RunId& id,
+                                                 const std::vector<StoreEntry>& entries, uint64_t name_bytes,
+                                                 std::shared_ptr<const RunUsage> before, Measuring& how) {
+  const std::string folder = layout::run_folder(id);
+  const uint64_t outline = outline_of(entries);
+  const auto has = [&](const std::string& key) {
+    return std::ranges::count(entries, key.substr(folder.size() + 1), &StoreEntry::name) > 0;
+  };
+  if (is_unchanged(before, entries, how)) return before;
+
+  const Result<std::shared_ptr<RunUsage>> found = identify(store, id);
   if (!found || !*found) return found;
   RunUsage& run = **found;
-  if (layout::run_folder(run.id) != folder) {
-    how.before.erase(id.run);
-    return usage_of(store, run.id, how);
-  }
+  if (layout::run_folder(run.id) != folder) return nullptr;
   if (!before || before->id != run.id) before = std::make_shared<const RunUsage>(RunUsage{.since = how.now});
   const bool reads_tally = before->steps.empty() && has(tally_key(id));
   run.outline = outline;
   run.is_deleted = has(layout::deleted(id));
   run.untallied = before->untallied;
   if (const Result<> done =
-          measure_run(store, run, *entries, reads_tally ? read_tally(store, run.id) : before->steps, how);
+          measure_run(store, run, entries, reads_tally ? read_tally(store, run.id) : before->steps, how);
       !done)
     return fail(done.error());
+  run.bytes += name_bytes;
   run.since = run.bytes == before->bytes && outline == before->outline ? before->since : how.now;
   run.is_quiet = !run.is_partial && how.now - run.since >= kSettlingTime;
   const bool is_long_and_quiet = run.is_quiet && run.steps.size() >= kStepsWorthATally;
@@ -172,6 +185,53 @@ Result<std::shared_ptr<const RunUsage>> usage_of(Store& store, const RunId& id, 
   if (how.writes_tallies && is_due && write_tally(store, run)) run.untallied = 0;
   if (is_long_and_quiet && run.untallied == 0) run.steps.clear();
   return found;
+}
+
+// Adds every run that has had the name. The first that is found counts its pointers.
+Result<> measure_name(Store& store, const RunId& name, Measuring& how, SimulationUsage& usage) {
+  // A lone run at rest costs one listing. A successor leaves a mark in its folder.
+  const auto next = how.before.lower_bound(name.run + '~');
+  if (const std::shared_ptr<const RunUsage> last = how.before[name.run];
+      is_at_rest(last, how) && layout::run_folder(last->id) != layout::home_folder(name) &&
+      (next == how.before.end() || !next->first.starts_with(name.run + '~'))) {
+    const Result<std::vector<StoreEntry>> entries = store.list(layout::run_folder(last->id));
+    if (!entries) return fail(entries.error());
+    if (is_unchanged(last, *entries, how)) {
+      usage[name.run] = last;
+      return {};
+    }
+  }
+  const Result<std::vector<StoreEntry>> home = store.list(layout::home_folder(name));
+  if (!home) return fail(home.error());
+  std::vector<RunId> runs;
+  for (const StoreEntry& entry : *home) {
+    if (const auto uid = layout::uid_in(entry.name)) runs.push_back({name.name, name.run, *uid});
+  }
+  const bool has_flat_run = std::ranges::count(*home, "manifests", &StoreEntry::name) > 0 ||
+                            std::ranges::count(*home, "steps", &StoreEntry::name) > 0;
+  if (runs.empty()) {
+    runs.push_back(name);
+  } else if (has_flat_run) {
+    const Result<std::vector<RunInfo>> all = runs_that_had_name(store, name);
+    if (!all && !is_damage(all.error())) return fail(all.error());
+    if (all && all->size() > 1) {
+      const RunId oldest = without_uid_in_name(all->front().declaration.id);
+      if (layout::run_folder(oldest) == layout::home_folder(name)) runs.insert(runs.begin(), oldest);
+    }
+  }
+  for (const RunId& run : runs) {
+    const bool is_flat = layout::run_folder(run) == layout::home_folder(run);
+    const Result<std::vector<StoreEntry>> entries = is_flat ? home : store.list(layout::run_folder(run));
+    if (!entries) return fail(entries.error());
+    const bool is_first = !usage.contains(name.run);
+    const std::string key = is_first ? name.run : with_uid_in_name(run).run;
+    std::shared_ptr<const RunUsage> before = how.before[key];
+    if (before && !run.finds(before->id)) before = nullptr;
+    const auto measured = usage_of(store, run, *entries, is_first && !is_flat ? bytes_listed(*home) : 0, before, how);
+    if (!measured) return fail(measured.error());
+    if (*measured) usage[key] = *measured;
+  }
+  return {};
 }
 
 }  // namespace
@@ -192,11 +252,8 @@ Result<SimulationUsage> measure_simulation(Store& store, const std::string& name
   if (!runs) return fail(runs.error());
   SimulationUsage usage;
   for (const std::string& run : *runs) {
-    const std::shared_ptr<const RunUsage> before = how.before[run];
-    const Result<std::shared_ptr<const RunUsage>> measured =
-        usage_of(store, before ? before->id : RunId{name, run}, how);
-    if (!measured) return fail(measured.error());
-    if (*measured) usage[run] = *measured;
+    if (const Result<> measured = measure_name(store, {name, run}, how, usage); !measured)
+      return fail(measured.error());
   }
   return usage;
 }

@@ -51,7 +51,8 @@ struct RunUsage {
   std::map<StepIndex, StepUsage> steps;  // Left to the tally once the run is quiet.
   size_t untallied = 0;                  // Steps that have settled or gone since the tally was written.
 };
-using SimulationUsage = std::map<std::string, std::shared_ptr<const RunUsage>>;  // By the run's name.
+// By the run's name. If several have had it, all but one also have their uid in it.
+using SimulationUsage = std::map<std::string, std::shared_ptr<const RunUsage>>;
 
 inline bool is_partial(const SimulationUsage& runs) {
   return std::ranges::any_of(runs, [](const auto& item) { return item.second->is_partial; });

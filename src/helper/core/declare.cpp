@@ -43,15 +43,10 @@ Result<std::string> claim_name(Store& store, const std::string& name, const Prin
 }
 
 Result<NameSeen> look_at_name(Store& store, const RunId& id, const Principal& who, const PoolName& pool) {
-  NameSeen seen;
-  const Result<> looked = store.overlap(2, [&](size_t index) {
-    if (index == 1) return is_name_used(store, id).map([&](bool is_used) { seen.is_used = is_used; });
-    return store.list(layout::name_folder(id.name)).map([&](auto entries) {
-      seen.entries = std::move(entries);
-    });
-  });
-  if (!looked) return fail(looked.error());
-  if (lacks_key(seen, layout::run_folder(id))) return seen;
+  Result<std::vector<StoreEntry>> entries = store.list(layout::name_folder(id.name));
+  if (!entries) return fail(entries.error());
+  const NameSeen seen{.entries = std::move(*entries)};
+  if (lacks_key(seen, layout::home_folder(id))) return seen;
   // Any other run's first opener may have died before its files were durable.
   Result<RunEntry> left = recall_run(store, id, pool);
   if (!left && left.error().code != Code::kNotFound) return fail(left.error());
@@ -59,15 +54,15 @@ Result<NameSeen> look_at_name(Store& store, const RunId& id, const Principal& wh
   return check_owner(id.name, left->owner, who).map([&] { return NameSeen{std::move(*left)}; });
 }
 
-Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
+Result<RunInfo> draft_in_store(Store& store, const Declaration& declaration, const Principal& who,
                                   const NameSeen& seen, int64_t unix_ms, const Result<>& may_be_new) {
   const RunId id = declaration.id.by_name();
-  const bool is_new = lacks_key(seen, layout::run_folder(id));
+  const bool is_new = lacks_key(seen, layout::home_folder(id));
   if (is_new && !may_be_new) return fail(may_be_new.error());
 
   const auto expect_run = [&] {
-    store.expect_create(layout::declaration(id));
-    store.expect_create(layout::epoch(id, 1));
+    store.expect_create(layout::pointer(id, 0));
+    store.expect_create(layout::epoch(declaration.id, 1));
   };
   const bool is_free = lacks_key(seen, layout::owner(id.name)) && !is_name_of_windows(id.name);
   if (is_free) store.expect_create(layout::owner(id.name));
@@ -81,7 +76,13 @@ Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, 
   if (!sequence) return fail(sequence.error());
   // The clock puts it after runs that have been moved out of the store, and tells it from one of its name.
   const RunInfo mine{declaration, *owner, std::max(*sequence, static_cast<uint64_t>(unix_ms))};
-  Result<RunInfo> info = is_new ? declare_new_run(store, mine, seen.is_used) : declare_run(store, mine);
+  return is_new ? write_declaration(store, mine) : find_or_write_declaration(store, mine);
+}
+
+Result<RunEntry> declare_in_store(Store& store, const RunInfo& draft, RunUid drawn, const NameSeen& seen) {
+  const RunId& id = draft.declaration.id;
+  const bool is_new = lacks_key(seen, layout::home_folder(id));
+  Result<RunInfo> info = id.uid == drawn ? claim_run_name(store, draft, is_new) : draft;
   if (!info) return fail(info.error());
   if (const Result<> noted = enlist_if_asked(store, *info); !noted) return fail(noted.error());
   // If another has declared it meanwhile and gone on, the create of its first link shows that.

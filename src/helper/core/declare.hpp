@@ -13,14 +13,18 @@ Result<std::string> claim_name(Store& store, const std::string& name, const Prin
 struct NameSeen {
   std::optional<RunEntry> run;      // If it is sure to be durable.
   std::vector<StoreEntry> entries;  // Of its simulation's folder.
-  bool is_used = false;
 };
 // kConflict if another pool has the run. Blocks.
 Result<NameSeen> look_at_name(Store& store, const RunId& id, const Principal& who, const PoolName& pool);
 
-// The run as the store has it, whose declaration may be another's. Unless someone has, it claims the
-// simulation's name for `who`, and declares the run in the store. Blocks.
-Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
-                                  const NameSeen& seen, int64_t unix_ms, const Result<>& may_be_new);
+// A run is declared in two calls, which block. Between them the caller asks whether a sender still waits, so
+// that no request, however late, declares a run that has left the store again.
+//
+// The first claims the simulation's name for `who`. It gives the run that has this name, or else writes the
+// declaration, whose uid the caller has drawn.
+Result<RunInfo> draft_in_store(Store& store, const Declaration& declaration, const Principal& who,
+                               const NameSeen& seen, int64_t unix_ms, const Result<>& may_be_new);
+// The run as the store has it, whose declaration may be another's.
+Result<RunEntry> declare_in_store(Store& store, const RunInfo& draft, RunUid drawn, const NameSeen& seen);
 
 }  // namespace tp

@@ -322,11 +322,23 @@ Task<Result<RunEntry>> Opener::find_or_declare(ArrangeRun& request, Instant dead
   if (seen->run) co_return std::move(*seen->run);
   // The name may be free only because the request has been carried out before.
   const bool is_awaited = co_await delegators_.any_waits(request.wish);
-  if (!is_awaited) co_return fail(Code::kUnavailable, "the sender has not confirmed that it opens the run");
+  const Error unconfirmed{Code::kUnavailable, "the sender has not confirmed that it opens the run"};
+  if (!is_awaited) co_return fail(unconfirmed);
   request.declaration->id.uid = uid_from(node_.loop.random());
   const Semaphore::Permit permit = co_await creating_.take();
-  const auto declaring = node_.in_store(Lane::kControl, declare_in_store, *request.declaration, who, *seen,
-                                        node_.loop.unix_ms(), may_be_new);
+  const RunId drawn = request.declaration->id;
+  const auto drafting = node_.in_store(Lane::kControl, draft_in_store, *request.declaration, who, *seen,
+                                       node_.loop.unix_ms(), may_be_new);
+  const Result<RunInfo> draft = co_await await_store(drafting);
+  if (!draft) co_return fail(draft.error());
+  if (draft->declaration.id == drawn) {
+    const bool is_still_awaited = co_await delegators_.any_waits(request.wish);
+    if (!is_still_awaited) {
+      node_.in_store(Lane::kControl, discard_declaration, drawn);
+      co_return fail(unconfirmed);
+    }
+  }
+  const auto declaring = node_.in_store(Lane::kControl, declare_in_store, *draft, drawn.uid, *seen);
   co_return co_await await_store(declaring);
 }
 
@@ -351,8 +363,7 @@ Task<Result<>> Opener::enter(ArrangeRun& request, Instant deadline) {
   if (const Result<> same = check_same(entry.declaration, request.declaration); !same) co_return same;
   if (const Result<> fits = admission_.check_entering(entry.owner); !fits && !entry.closed()) co_return fits;
   if (entry.ledger.number > 0) node_.count("run_brought_back");
-  const bool is_new =
-      request.declaration && comes_from(entry.declaration.id.uid, request.declaration->id.uid);
+  const bool is_new = request.declaration && entry.declaration.id.uid == request.declaration->id.uid;
   if (is_new) admission_.note_declared(request.user, serialize(*request.declaration).size());
   if (entry.ledger.parked() && !entry.closed()) keeper_.wake(entry.declaration.id, is_new);
   co_return co_await take_in(node_, members_, entry);

@@ -402,7 +402,6 @@ Result<Epoch> create_epoch(Store& store, const RunEntry& run, const Epoch& next)
   RunEntry resumed = run;
   resumed.ledger = next;
   const auto mark = [&](size_t index) {
-    if (index == 1) return mark_name_used(store, id, run.ledger.number == 0);
     if (index == 0)
       return run.ledger.id == ConfigId{} ? fence_off(store, id, run.ledger.snapshot) : Result<>();
     return next.parked() ? Result<>() : mark_open(store, resumed);
@@ -410,7 +409,7 @@ Result<Epoch> create_epoch(Store& store, const RunEntry& run, const Epoch& next)
   // A link that has left with the folder is decided all the same.
   Result<Epoch> first = fail(removed_error(id));
   const Result<> written = folder.write(key, [&] {
-    first = store.overlap(3, mark).and_then([&] { return first_of(store, key, FileKind::kEpoch, next); });
+    first = store.overlap(2, mark).and_then([&] { return first_of(store, key, FileKind::kEpoch, next); });
     return first.map([](const Epoch& /*link*/) {});
   });
   if (!written && !(first && is_folder_store(store).value_or(false))) return fail(written.error());

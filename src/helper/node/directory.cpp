@@ -28,7 +28,8 @@ RunId run_in(std::string_view key) {
   const size_t last = key.rfind('/');
   uint64_t uid = 0;
   std::from_chars(key.data() + last + 1, key.data() + key.size(), uid, 16);
-  return name_in(key.substr(0, last), RunUid{uid});
+  return name_in(key.substr(0, last),
+                 key.ends_with(keys::kOwnFolderSuffix) ? RunUid(uid) : RunUid::of_earlier_release(uid));
 }
 
 template <class Entry>

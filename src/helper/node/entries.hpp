@@ -78,6 +78,7 @@ constexpr std::string_view kEarlierRuns = "pool/runs/";  // Then NAME/RUN, befor
 constexpr std::string_view kBarrier = "pool/barrier";
 constexpr std::string_view kFailures = "pool/failures";
 constexpr std::string_view kRevoked = "pool/revoked/";
+constexpr std::string_view kOwnFolderSuffix = "+";  // Of a run's key: see RunUid.
 
 inline std::string helper(const HelperId& id) { return std::string(kHelpers) + id; }
 inline std::string alive(Incarnation incarnation) {
@@ -87,7 +88,8 @@ inline std::string alive(Incarnation incarnation) {
 inline std::string anchor() { return fmt::format("pool/anchor/{}", kWireVersion); }
 inline std::string mark(uint64_t number) { return fmt::format("marks/{:016x}", number); }
 inline std::string run(const RunId& id) {
-  return fmt::format("{}{}/{:016x}", kRuns, layout::home_folder(id), static_cast<uint64_t>(id.uid));
+  return fmt::format("{}{}/{:016x}{}", kRuns, layout::home_folder(id), static_cast<uint64_t>(id.uid),
+                     id.uid.has_own_folder() ? kOwnFolderSuffix : "");
 }
 
 }  // namespace keys

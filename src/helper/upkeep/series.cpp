@@ -10,21 +10,17 @@
 namespace tp::upkeep {
 namespace {
 
-std::string name_with_uid(const RunId& run) {
-  return with_suffix(run.run, fmt::format("-{:08x}", static_cast<uint64_t>(run.uid) >> 32));
-}
-
-// The windows of an earlier run of the same name may have outlived its folder. Open ones may yet get more.
-Result<> move_namesake_aside(Store& store, const RunId& windows) {
-  const Result<RunInfo> there = read_run_info(store, windows.by_name());
-  if (!there) return there.error().code == Code::kNotFound ? Result<>() : fail(there.error());
-  const RunId& earlier = there->declaration.id;
-  if (comes_from(earlier.uid, windows.uid)) return {};
-  return has_file(store, layout::closed(earlier))
-      .and_then([&](bool is_closed) {
-        return is_closed ? rename_run(store, earlier, name_with_uid(earlier)) : false;
-      })
-      .map([](bool /*has_moved*/) {});
+// An earlier release that declared them may have died before it noted that. It added a suffix to a name that
+// was taken.
+Result<std::optional<RunInfo>> find_earlier_windows(Store& store, const RunId& source, uint32_t length) {
+  const RunId own = id_of_windows(source, length);
+  const std::string suffix = fmt::format("-{:08x}", static_cast<uint64_t>(own.uid) >> 32);
+  for (const std::string& run : {with_suffix(own.run, suffix), own.run}) {
+    Result<RunInfo> info = read_run_info(store, {own.name, run});
+    if (!info && info.error().code != Code::kNotFound) return fail(info.error());
+    if (info && are_windows_of(info->declaration.id, source, length)) return std::move(*info);
+  }
+  return std::nullopt;
 }
 
 Result<RunInfo> declare_windows(Store& store, const Run& source, uint32_t length, uint64_t first) {
@@ -36,21 +32,17 @@ Result<RunInfo> declare_windows(Store& store, const Run& source, uint32_t length
   RunInfo mine{{.id = id_of_windows(source.id(), length), .writers = 1}, *owner, source.info().sequence};
   mine.declaration.attributes = {{kWindowStepsAttribute, {.integers = {length}}},
                                  {kFirstWindowAttribute, {.integers = {static_cast<int64_t>(first)}}}};
-  std::vector<std::string> names{source.id().run, name_with_uid(mine.declaration.id)};
-  // An earlier visit may have had to take the second.
-  const Result<bool> has_second = has_file(store, layout::declaration({name, names.back()}));
-  const Result<> freed = has_second.and_then(
-      [&](bool has) { return has ? Result<>() : move_namesake_aside(store, mine.declaration.id); });
-  if (!freed) return fail(freed.error());
-  if (*has_second) names.erase(names.begin());
-  for (const std::string& run : names) {
-    mine.declaration.id.run = run;
-    Result<RunInfo> declared = declare_run(store, mine);
-    if (!declared) return declared;
-    if (comes_from(declared->declaration.id.uid, mine.declaration.id.uid))
-      return enlist_if_asked(store, *declared).map([&] { return *declared; });
-  }
-  return fail(Code::kConflict, "{} is another run", to_string(mine.declaration.id));
+  const Result<std::optional<RunInfo>> earlier =
+      source.id().uid.has_own_folder() ? std::nullopt : find_earlier_windows(store, source.id(), length);
+  if (!earlier) return fail(earlier.error());
+  // Windows of an earlier run of this name may have outlived its folder. The name is for those of the run that
+  // has it now.
+  const auto has_the_name = [&] { return is_in_store(store, source.id()); };
+  Result<RunInfo> declared = *earlier ? **earlier : declare_with_uid(store, mine).and_then([&](RunInfo&& info) {
+    return take_over_name(store, info.declaration.id, has_the_name).map([&] { return std::move(info); });
+  });
+  if (!declared) return declared;
+  return enlist_if_asked(store, *declared).map([&] { return *declared; });
 }
 
 // Nothing if its folder is not in the store.
@@ -61,8 +53,7 @@ Result<std::optional<RunInfo>> find_run(Store& store, const RunId& run) {
 }
 
 Error of_another_copy(const RunId& windows) {
-  return {Code::kConflict, fmt::format("{} has windows of another copy of this run. Give this one's folder a "
-                                       "new name while it is idle or closed, and it gets its own",
+  return {Code::kConflict, fmt::format("{} has windows of another copy of this run. After `tidepool restore` this one gets its own",
                                        to_string(windows))};
 }
 
@@ -173,7 +164,7 @@ Result<> Series::begin_first(StepIndex thinned) {
       source_.info().knows_nesting && done == 0 ? std::vector<RunInfo>() : list_runs(store_, own.name);
   if (!runs) return fail(runs.error());
   for (const RunInfo& run : *runs) {
-    if (!comes_from(run.declaration.id.uid, own.uid)) continue;
+    if (!are_windows_of(run.declaration.id, source_.id(), length_)) continue;
     if (run.declaration.id.run == own.run) return declare();
     const Result<uint64_t> under_former_name = count_if_renamed(store_, source_, run.declaration);
     if (!under_former_name) return fail(under_former_name.error());

@@ -55,7 +55,7 @@ Result<> Visit::let_go() {
   if (!others && !is_damage(others.error())) return fail(others.error());
   Result<> done;
   for (const RunInfo& other : others.value_or(std::vector<RunInfo>())) {
-    const RunId& id = other.declaration.id;
+    const RunId id = without_uid_in_name(other.declaration.id);
     if (id == note_.run) return fail(Code::kUnavailable, "its folder was away a moment ago");
     if (done && id.uid == note_.run.uid) done = enlist_for_upkeep(store_, id);
   }

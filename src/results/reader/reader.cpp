@@ -101,7 +101,7 @@ Result<std::vector<Run>> Reader::runs(const std::string& name) const {
 
 Result<Run> Reader::run(const std::string& name, const std::optional<std::string>& run) const {
   if (!run) return runs(name).map([](const std::vector<Run>& all) { return all.back(); });
-  Result<RunInfo> info = read_run_info(*store_, {name, *run});
+  Result<RunInfo> info = find_listed_run(*store_, {name, *run});
   if (!info && info.error().code == Code::kNotFound) {
     // A launch's run is named after its job or step, and then its key.
     Result<std::vector<Run>> launches = runs(name);

@@ -211,14 +211,16 @@ Result<std::vector<std::string>> folders_of_remains(const Run& run) {
   });
 }
 
-// Only readers need long attributes. In any store but one folder, a late write could hit the run's namesake.
+// Only readers need long attributes. An earlier release's declaration has a key that the next run of its name
+// needs, which only one folder keeps a late write from.
 Result<> abridge_declaration(const Run& run) {
   RunInfo info = run.info();
   info.declaration = std::move(info.declaration).abridged();
   if (info.declaration.attribute_bytes() >= run.declaration().attribute_bytes()) return {};
   return is_folder_store(run.store()).and_then([&](bool is_folder) {
-    return is_folder ? run.store().put(layout::declaration(run.id()), {wrap(FileKind::kRunInfo, info)})
-                     : Result<>();
+    if (!is_folder && !run.id().uid.has_own_folder()) return Result<>();
+    info.declaration.id = without_uid_in_name(run.id());
+    return run.store().put(layout::declaration(run.id()), {wrap(FileKind::kRunInfo, info)});
   });
 }
 
