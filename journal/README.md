@@ -175,7 +175,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [The final design on many machines](scale-runs.md)
 - [Runs on several machines](several-machines.md)
 - [Scale before the uplink](scale-with-turns.md). **Superseded** by [send-path](send-path.md).
-- [A run's folder belongs to its uid](run-folder.md)
+- [A run's folder belongs to its uid](run-folder.md). **Partly superseded** by [one-layout](one-layout.md): nesting, and marks of used names.
 - [One uid, one history: the layout of a store](one-layout.md)
 - [A second check against the promises](second-check.md)
 - [The last check against the promises](final-check.md)

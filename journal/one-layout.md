@@ -29,6 +29,13 @@ So a late declaration has no pointer, and a late pointer has no declaration, whi
 
 A run that has lost its name to a later pointer keeps its folder. Readers list it as `RUN~UID`.
 
+A reader pays two more requests to find a run by its name, one of them in turn. An open takes no more in turn, since the declaration is written beside `intact`.
+
+## Restoring
+
+`tidepool restore` copies a folder under a new uid, checks the copy and not the original, so that a bad transfer shows, and writes the pointer last. Manifests and stripes name their run, and are written anew.
+Hard links would spare the room, but would tie a run to its backup's inodes and owner, and a file with two names counts as unsynced in a folder store.
+
 ## Marks of manifests
 
 `manifests/INDEX.ok` is empty, and follows the manifest once its writer's own sync has succeeded. It lies beside the manifest, so that the listing which readers make anyway shows both. Packs get no such file, since write-back is the slowest part of a burst.

@@ -40,9 +40,8 @@ Each also plays every seed without its guard, and requires that to do harm.
 - One empty file for each run name in a bucket, for good, and three more requests for a new run, one of them in turn.
 - A small read before each removal, and before and after each mark. Throughput was not measured.
 
-## What is left
+## What was left
 
-In a bucket, a run that is not nested can be *copied onto* the name of another such run. A request of the old run that is already on its way can then hit it. Each act is still checked first, so that is one request for each paused thread.
-A late create of the declaration itself has no key of its own either.
+In a bucket, a run that was not nested could be *copied onto* the name of another such run, and a late request of the old run could then hit it. A late create of the declaration had no key of its own either.
 
-Nothing in the types stops new code from writing to a folder store by path. In a bucket such code is safe all the same.
+Both ended when [every run got a folder for its uid](one-layout.md), and `.names/` went. Runs of earlier releases keep their keys, so one of those is put in another's place with `tidepool restore`, which gives it a uid.

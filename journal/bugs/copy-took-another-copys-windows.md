@@ -8,8 +8,8 @@
 
 **Test.** `Visit.TakesNoWindowOfAnotherCopyForItsOwn`.
 
-**Still open.** The copy gets its windows only once it is renamed, since both copies want one folder. The tester's script asks for that too, and so still fails. A second folder with a suffix was considered and not built: the name would go on giving the other copy's means, now with no alert, and a visit that had read the old folder's name could still publish there.
-Moving the other copy's windows aside, as a namesake's are, has the second fault too: both copies' windows have one uid, which is all that stops a late visit.
-`Visit.ExpectedFailureGivesARestoredRunItsLaterWindows` is expected to fail.
+**That left** the copy without windows until it was renamed, since both copies had one uid and wanted one folder.
+
+**How it ended.** An older copy goes on only after `tidepool restore`, which gives it [a new uid](../one-layout.md), and so windows of its own. It copies those of which the copy has receipts. The test is `test_a_restored_run_has_its_own_windows_and_gets_the_later_ones`.
 
 **Cost.** One more removal for each window. Windows that an earlier release published are taken on trust.

@@ -12,10 +12,8 @@ The new ones are the newest run and the timeline, under a name with a suffix.
 | The new windows wait until the folder is free | The name still gives the old means, and the new run gets none |
 | `open` refuses the run's name | A name is promised to be free once its run is archived, and the new run may want no windows |
 
-**Fix.** In one folder, the pool renames the earlier windows if they are closed. Their new name comes from their uid, so a rival that acts late finds it taken, and cannot move the new ones.
+**The first fix** renamed the earlier windows. That needed one folder, and windows that were closed.
 
-**Test.** `test_a_run_s_name_gives_its_own_windows`.
+**How it ended.** Each run of windows has [a folder for its uid](../one-layout.md), and the newer one takes the name by a pointer. Nothing is renamed, and the earlier windows are listed as `RUN~UID`.
 
-**Cost.** A reader that has the earlier windows open must open them again.
-
-**Still open** in a bucket or shards, which have no rename, and for earlier windows that are not closed, whose run may go on under another name. `test_a_run_s_name_gives_its_own_windows_on_shards` is expected to fail.
+**Tests.** `test_a_run_s_name_gives_its_own_windows`, the same `_on_shards`, and `RunNames.ALateTakeOverFindsItsNumberTaken`.

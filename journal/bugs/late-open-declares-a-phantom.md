@@ -13,4 +13,8 @@ or in the store, as fresh. Release 0.3.0 answered from the closed run in its dir
 
 **Test.** `test_a_late_open_does_not_declare_a_renamed_run_again` in `tests/cli/test_stale_requests.py`.
 
-**Cost.** Two round trips for a new run. A helper whose own writes of the declaration are held up for the run's whole life can still declare it again, since no store can withdraw a request.
+**That left** a helper whose own write of the declaration was held up for the run's whole life, since no store can withdraw a request.
+
+**How it ended.** A run now takes [two writes](../one-layout.md), its declaration and then a pointer, and the helper asks again between them. Whichever is late lacks the other. `RunNames.ALateDeclarationIsNoRun` and `ALatePointerIsNoRun` test that.
+
+**Cost.** Four round trips within the pool for a new run. A late pointer leaves a folder with one small file, which is no run.

@@ -7,7 +7,9 @@ Once, an open run that was renamed so and opened again kept its ledger's members
 
 **Cause.** A file's shard is the hash of its whole key, which has the run's name. That is a released format.
 
-**Not fixed, and no fix was tried.** Readers could ask the other shards for a file that its own lacks. Helpers and deletion would have to do the same, and each
-proof that a file is absent would then need every shard.
+**Fix.** A new run's files are [placed without its name](../one-layout.md): packs by the hash of their key from the uid on, and the rest on the first shard. Only pointer 0 is looked for on every shard, once a listing has shown it.
 
-**Test.** `test_a_closed_run_can_be_renamed_on_shards` is expected to fail.
+**Test.** `test_a_closed_run_can_be_renamed_on_shards`.
+
+**Runs of earlier releases** stay where their hash put them, and report damage under another name. `tidepool restore` renames one, from a folder that has the files of all shards.
+Asking every shard for each absent file was rejected: each proof of an absence would then need them all.

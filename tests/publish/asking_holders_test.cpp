@@ -66,7 +66,8 @@ class AskingHolders : public ::testing::Test {
 
   Surroundings world;
   Declaration declaration =
-      normalize({{"sim", "0", RunUid{7}}, 0, 100, {{.name = "f", .shape = {3, 5, 10}, .blocks = kHelpers}}}).value();
+      normalize({{"sim", "0", RunUid{7}}, 0, 100, {{.name = "f", .shape = {3, 5, 10}, .blocks = kHelpers}}})
+          .value();
   RunWriter writer{world.files, declaration};
   std::deque<FakeNode> helpers;
   FakeNode assembler{world, kHelpers};

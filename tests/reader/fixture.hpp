@@ -28,6 +28,7 @@ class WatchedStore : public Store {
   }
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
     ++requests;
+    if (key.ends_with("/declaration")) ++looks_at_declarations;
     Result<Buffer> bytes = inner_->read(key, offset, size);
     if (bytes) bytes_read += bytes->size();
     return bytes;
@@ -45,7 +46,8 @@ class WatchedStore : public Store {
   Result<> sync(const std::string& folder) override { return inner_->sync(folder); }
 
   std::atomic<uint64_t> bytes_read = 0;
-  std::atomic<uint64_t> requests = 0;  // Reads and listings.
+  std::atomic<uint64_t> requests = 0;               // Reads and listings.
+  std::atomic<uint64_t> looks_at_declarations = 0;  // Among those. An absence counts only after one.
   std::atomic<uint64_t> entries_listed = 0;
   int64_t changes_left = INT64_MAX;
   bool full = false;
@@ -82,10 +84,11 @@ class WithStore : public ::testing::Test {
   ~WithStore() override { std::filesystem::remove_all(folder); }
 
   // Steps first_step, first_step + 10, ... of one small field "f" in four blocks.
-  RunWriter small_run(const std::string& run, int64_t first_step, StepIndex published,
-                      uint64_t sequence = 1, RunUid uid = RunUid::kUnknown) {
-    RunWriter writer(
-        *store, {{"sim", run, uid}, first_step, 10, {{.name = "f", .shape = {3, 5, 10}, .blocks = 4}}}, sequence);
+  RunWriter small_run(const std::string& run, int64_t first_step, StepIndex published, uint64_t sequence = 1,
+                      RunUid uid = RunUid::kUnknown) {
+    RunWriter writer(*store,
+                     {{"sim", run, uid}, first_step, 10, {{.name = "f", .shape = {3, 5, 10}, .blocks = 4}}},
+                     sequence);
     for (StepIndex step = 0; step < published; ++step) writer.publish(step, static_cast<int64_t>(step));
     return writer;
   }

@@ -68,6 +68,11 @@ TEST_F(OverSteps, AStridedReadTakesNoMoreRequestsThanTheWholeField) {
   EXPECT_EQ(store->requests, 1);
 }
 
+// Since the last call, but for the looks that follow an absence.
+uint64_t take_requests(WatchedStore& store) {
+  return store.requests.exchange(0) - store.looks_at_declarations.exchange(0);
+}
+
 TEST_F(OverSteps, TheLastStepIsFoundInFewRequests) {
   RunWriter writer = small_run("a", 0, 0);
   const tp::Run run = reader.run("sim").value();
@@ -76,11 +81,11 @@ TEST_F(OverSteps, TheLastStepIsFoundInFewRequests) {
     writer.publish(step, 0);
     EXPECT_EQ(reader.run("sim")->last_published().value(), 10 * step);
   }
-  store->requests = 0;
+  take_requests(*store);
   EXPECT_EQ(run.last_published().value(), 190);
-  EXPECT_LE(store->requests.exchange(0), 9);
+  EXPECT_LE(take_requests(*store), 9);
   EXPECT_EQ(run.last_published().value(), 190);
-  EXPECT_EQ(store->requests, 1);
+  EXPECT_EQ(take_requests(*store), 1);
 }
 
 TEST_F(OverSteps, AWaitListsDeletedStepsOnlyOnce) {
@@ -88,9 +93,9 @@ TEST_F(OverSteps, AWaitListsDeletedStepsOnlyOnce) {
   const tp::Run run = reader.run("sim").value();
   ASSERT_TRUE(remove_steps(run, 30));
   EXPECT_EQ(code_of(run.wait(0, 0ms)), Code::kTimeout);
-  store->requests = 0;
+  take_requests(*store);
   EXPECT_EQ(code_of(run.wait(0, 0ms)), Code::kTimeout);
-  EXPECT_EQ(store->requests, 3);
+  EXPECT_EQ(take_requests(*store), 3);
   writer.publish(3, 0);
   EXPECT_EQ(run.wait(0, 0ms), 30);
 }

@@ -1,6 +1,7 @@
 """What opening costs on S3, where each look is a request."""
 
 import http.server
+import re
 import shutil
 import threading
 import urllib.parse
@@ -76,7 +77,7 @@ def credentials(monkeypatch):
 
 @pytest.mark.parametrize("marked", [True, False])
 @pytest.mark.parametrize("path, options, most", [
-    ("/jet/again", {}, 15), ("/jet", {"run": "again"}, 11), ("", {"simulation": "jet", "run": "again"}, 11)])
+    ("/jet/again", {}, 17), ("/jet", {"run": "again"}, 13), ("", {"simulation": "jet", "run": "again"}, 13)])
 def test_a_named_run_opens_without_a_look_at_the_others(bucket, path, options, most, marked):
     marker = bucket.folder / "bucket/store/.tidepool-store"
     marker.touch() if marked else marker.unlink(missing_ok=True)
@@ -84,7 +85,9 @@ def test_a_named_run_opens_without_a_look_at_the_others(bucket, path, options, m
     location = f"s3://bucket/store{path}?endpoint=http://127.0.0.1:{bucket.server_port}"
     jet = xarray.open_dataset(location, engine="tidepool", **options)
     others = [request for request in bucket.asked if "/manifests/" not in request]
-    assert len(others) <= most + (0 if marked else 3), others
+    looks = sum(bool(re.search(r"/again/\w+/declaration$", request)) for request in others) - 1
+    assert looks <= 5, others  # That the run is still there, after an absence or a listing.
+    assert len(others) - looks <= most + (0 if marked else 3), others
     assert_array_equal(jet["rho"][-1], sample.jet("rho", 200))
 
 

@@ -338,6 +338,24 @@ def test_a_run_s_name_gives_its_own_windows(pool):
     assert [run[0]["u_mean"][0] for run in tidepool.results(pool.store).runs("again.over4")] == [1.5, 11.5]
 
 
+def test_a_run_s_name_gives_its_own_windows_on_shards(make_pool, tmp_path):
+    shards = f"shards://{tmp_path}/a|{tmp_path}/b"
+    pool = make_pool(3, "--store", shards)
+    pool.store = shards
+    for first in 0, 10:
+        for folder in tmp_path.glob("?/again"):
+            shutil.rmtree(folder)
+        wait_until(write(pool.up(), "again", range(4), lambda step, n: put_number(step, n + first)).closed)
+        pool.down()
+        pool.run("upkeep", "again")
+    results = tidepool.results(shards)
+    assert results.run("again.over4", "0")[0]["u_mean"][0] == 11.5
+    earlier = results.runs("again.over4")[0].run
+    assert earlier.startswith("0~") and results.run("again.over4", earlier)[0]["u_mean"][0] == 1.5
+    pool.up().run("rm", "again.over4", "--run", earlier, "--all")
+    assert [run.run for run in results.runs("again.over4")] == ["0"]
+
+
 @pytest.mark.parametrize("language", ["cpp", "fortran"])
 def test_every_language_declares_the_same(shared_pool, language):
     """Python declares the run first, so a program that declares it otherwise gets a conflict."""

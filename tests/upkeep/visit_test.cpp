@@ -185,12 +185,6 @@ TEST(Visit, NoticesARestoreAfterWhichTheRunHasGoneOn) {
   EXPECT_EQ(sight_of(run_in(store, kJet)).first.size(), 8);
 }
 
-TEST(Visit, ExpectedFailureGivesARestoredRunItsLaterWindows) {
-  InterruptedStore store = restored_in_place({{2}}, {}, 6);
-  const std::string problem = catch_up(store);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(problem, ""), "another copy");
-}
-
 TEST(Visit, LeavesNoGapInWindowsThatWereRestored) {
   for (const StepIndex steps : {4, 5}) {
     InterruptedStore store;
@@ -219,7 +213,8 @@ TEST(Visit, FollowsARuleThatRelease030HasSetLast) {
   InterruptedStore store = with_three_steps({}, {});
   for (const RunRule& rule : {RunRule{{}, 1}, RunRule{{.keep_last = 1}, 2}})
     ASSERT_TRUE(set_expiry_of_run(store, kJet, rule));
-  EXPECT_EQ(unwrap<Expiry>(FileKind::kExpiry, store.files.at(layout::run_folder(kJet) + "/expiry").span()), Expiry{.keep_last = 1});
+  EXPECT_EQ(unwrap<Expiry>(FileKind::kExpiry, store.files.at(layout::run_folder(kJet) + "/expiry").span()),
+            Expiry{.keep_last = 1});
   store.files.at(layout::run_folder(kJet) + "/expiry") = wrap(FileKind::kExpiry, Expiry());
   EXPECT_EQ(catch_up(store), "");
   EXPECT_EQ(sight_of(run_in(store, kJet)), Sight({0, 1, 2}, false));

@@ -47,7 +47,9 @@ inline constexpr RunUid RunUid::kUnknown{};
 constexpr uint64_t kNestedTag = 0x6e657374;
 inline bool is_nested(RunUid uid) { return static_cast<uint64_t>(uid) >> 32 == kNestedTag; }
 // The number, changed if it has that tag by chance.
-inline uint64_t untagged(uint64_t number) { return number >> 32 == kNestedTag ? number | 1ULL << 63 : number; }
+inline uint64_t untagged(uint64_t number) {
+  return number >> 32 == kNestedTag ? number | 1ULL << 63 : number;
+}
 
 inline RunUid uid_from(uint64_t random) { return RunUid{untagged(std::max<uint64_t>(random, 1))}; }
 

@@ -31,7 +31,8 @@ bool has_entry(const Entries& entries, const std::string& key) {
 Result<bool> was_declared(Store& store, const RunId& run, const Entries& entries) {
   const std::array signs{layout::ledger_folder(run), layout::epoch_folder(run), layout::closed(run),
                          layout::manifest_folder(run), layout::steps_folder(run)};
-  if (std::ranges::none_of(signs, [&](const std::string& key) { return has_entry(entries, key); })) return false;
+  if (std::ranges::none_of(signs, [&](const std::string& key) { return has_entry(entries, key); }))
+    return false;
   if (has_entry(entries, layout::intact(run))) return true;
   if (layout::run_folder(run) != layout::home_folder(run)) return false;
   return has_file(store, layout::claim(run, 0)).and_then([&](bool claimed) {
@@ -68,7 +69,8 @@ Result<std::optional<RunId>> run_by_its_files(Store& store, const RunId& run) {
 }
 
 tl::unexpected<Error> lost(const std::string& key) {
-  return damaged(key, "it is missing, although the run has other files. Restore it, or remove the run's folder");
+  return damaged(key,
+                 "it is missing, although the run has other files. Restore it, or remove the run's folder");
 }
 
 tl::unexpected<Error> name_is_taken(const RunId& run) {
@@ -128,6 +130,9 @@ Result<RunInfo> decode_declaration(const RunId& run, const Buffer& bytes) {
   info->declaration = std::move(*declaration);
   // The folder names the run, so that it can be copied or renamed.
   RunId& id = info->declaration.id;
+  // A simulation's folder has been taken for a store.
+  if (run.uid == RunUid::kUnknown && id.uid.has_own_folder() && layout::uid_in(run.run) == id.uid)
+    return fail(Code::kNotFound, "the store has no run {}", to_string(run));
   if ((id.uid.has_own_folder() || run.uid.has_own_folder()) && id.uid != run.uid)
     return damaged(key, "it is the declaration of another run");
   id = {run.name, run.run, id.uid == uid_of_earlier_run(id) ? uid_of_earlier_run(run) : id.uid};
@@ -172,7 +177,8 @@ Result<Pointers> list_pointers(Store& store, const RunId& name) {
   if (is_not_found(pointers.first)) pointers.first = look_again_at_name(store, name, pointers.first.error());
   if (!pointers.first && !is_damage(pointers.first.error())) return fail(pointers.first.error());
   // Beside later pointers, its loss hides nothing that counts.
-  if (pointers.first || (pointers.numbers.empty() && !is_not_found(pointers.first))) pointers.numbers.push_back(0);
+  if (pointers.first || (pointers.numbers.empty() && !is_not_found(pointers.first)))
+    pointers.numbers.push_back(0);
   return pointers;
 }
 
@@ -389,7 +395,8 @@ Result<RunInfo> find_listed_run(Store& store, const RunId& name) {
   if (!is_not_found(info) || tilde == std::string::npos) return info;
   return runs_that_had_name(store, {name.name, name.run.substr(0, tilde)})
       .and_then([&](const std::vector<RunInfo>& runs) {
-        const auto run = std::ranges::find(runs, name.run, [](const RunInfo& one) { return one.declaration.id.run; });
+        const auto run =
+            std::ranges::find(runs, name.run, [](const RunInfo& one) { return one.declaration.id.run; });
         return run != runs.end() ? *run : info;
       });
 }

@@ -28,11 +28,12 @@ Result<RunInfo> declare_with_uid(Store& store, RunInfo mine);
 // Gives a declared run its name, whichever had it. `is_due` is asked before each pointer is created. If it
 // says no, the result is kConflict.
 Result<> take_over_name(Store& store, const RunId& run, const std::function<Result<bool>()>& is_due);
-// For a run that has taken over the name of an earlier release's, which is to go: its declaration is pointer 0.
+// For a run that has taken over the name of an earlier release's, which is to go: its declaration is pointer
+// 0.
 Result<> replace_earlier_declaration(Store& store, const RunId& run);
 
-// Its id has the uid. kNotFound if the name has no run, or `run` has a uid whose folder is not there. kCorrupt
-// if its declaration or pointer is damaged or lost.
+// Its id has the uid. kNotFound if the name has no run, or `run` has a uid whose folder is not there.
+// kCorrupt if its declaration or pointer is damaged or lost.
 Result<RunInfo> read_run_info(Store& store, const RunId& run);
 // Oldest first. All but the last have their uid in their name.
 Result<std::vector<RunInfo>> runs_that_had_name(Store& store, const RunId& name);

@@ -94,7 +94,11 @@ Result<Buffer> RunFolder::read(const std::string& key, uint64_t offset, uint64_t
 
 Result<std::vector<StoreEntry>> RunFolder::list(const std::string& folder) {
   return look(
-      folder, [&] { return store_.list(folder); }, [](const auto& /*entries*/) { return false; });
+      folder, [&] { return store_.list(folder); },
+      [&](const std::vector<StoreEntry>& entries) {
+        return run_.uid.has_own_folder() && folder == folder_ &&
+               std::ranges::count(entries, "declaration", &StoreEntry::name) > 0;
+      });
 }
 
 Result<> RunFolder::remove(const std::string& key) {

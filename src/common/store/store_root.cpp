@@ -1,6 +1,7 @@
 #include "common/store/store_root.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "common/format/layout.hpp"
 #include "common/store/durable_folders.hpp"
@@ -15,9 +16,15 @@ SystemResult<> look_for(const Descriptor& root, const std::string& key) {
   return outcome_of(::faccessat(root.number(), key.c_str(), F_OK, 0));
 }
 
+bool is_file(const Descriptor& root, const std::string& key) {
+  struct stat status {};
+  return ::fstatat(root.number(), key.c_str(), &status, 0) == 0 && S_ISREG(status.st_mode);
+}
+
 std::optional<std::string> find_declaration(const Descriptor& root, const std::string& name) {
   const auto folders = open_folder(root, layout::name_folder(name)).and_then(read_names);
-  if (!folders) return std::nullopt;
+  // With a pointer, it is a run's folder and no simulation's.
+  if (!folders || is_file(root, layout::name_folder(name) + "/declaration")) return std::nullopt;
   for (const std::string& folder : *folders) {
     const auto run = layout::unescape(folder);
     if (run && look_for(root, layout::declaration({name, *run}))) return layout::declaration({name, *run});

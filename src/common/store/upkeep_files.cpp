@@ -78,7 +78,8 @@ Result<> enlist_runs_of(Store& store, const std::string& name, const std::string
     if (!runs) return is_damage(runs.error()) ? Result<>() : fail(runs.error());
     Result<> done;
     for (const RunInfo& info : *runs) {
-      if (done && info.owner == user) done = enlist_for_upkeep(store, without_uid_in_name(info.declaration.id));
+      if (done && info.owner == user)
+        done = enlist_for_upkeep(store, without_uid_in_name(info.declaration.id));
     }
     return done;
   });

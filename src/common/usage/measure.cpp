@@ -227,7 +227,8 @@ Result<> measure_name(Store& store, const RunId& name, Measuring& how, Simulatio
     const std::string key = is_first ? name.run : with_uid_in_name(run).run;
     std::shared_ptr<const RunUsage> before = how.before[key];
     if (before && !run.finds(before->id)) before = nullptr;
-    const auto measured = usage_of(store, run, *entries, is_first && !is_flat ? bytes_listed(*home) : 0, before, how);
+    const auto measured =
+        usage_of(store, run, *entries, is_first && !is_flat ? bytes_listed(*home) : 0, before, how);
     if (!measured) return fail(measured.error());
     if (*measured) usage[key] = *measured;
   }

@@ -18,6 +18,7 @@ target_link_libraries(tidepool PRIVATE tp_cli
   tp_base
   tp_export
   tp_local
+  tp_restore
   tp_daemon
   tp_verify
   tp_dashboard

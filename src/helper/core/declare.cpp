@@ -55,7 +55,7 @@ Result<NameSeen> look_at_name(Store& store, const RunId& id, const Principal& wh
 }
 
 Result<RunInfo> draft_in_store(Store& store, const Declaration& declaration, const Principal& who,
-                                  const NameSeen& seen, int64_t unix_ms, const Result<>& may_be_new) {
+                               const NameSeen& seen, int64_t unix_ms, const Result<>& may_be_new) {
   const RunId id = declaration.id.by_name();
   const bool is_new = lacks_key(seen, layout::home_folder(id));
   if (is_new && !may_be_new) return fail(may_be_new.error());

@@ -35,12 +35,13 @@ Result<RunInfo> declare_windows(Store& store, const Run& source, uint32_t length
   const Result<std::optional<RunInfo>> earlier =
       source.id().uid.has_own_folder() ? std::nullopt : find_earlier_windows(store, source.id(), length);
   if (!earlier) return fail(earlier.error());
-  // Windows of an earlier run of this name may have outlived its folder. The name is for those of the run that
-  // has it now.
+  // Windows of an earlier run of this name may have outlived its folder. The name is for those of the run
+  // that has it now.
   const auto has_the_name = [&] { return is_in_store(store, source.id()); };
-  Result<RunInfo> declared = *earlier ? **earlier : declare_with_uid(store, mine).and_then([&](RunInfo&& info) {
-    return take_over_name(store, info.declaration.id, has_the_name).map([&] { return std::move(info); });
-  });
+  Result<RunInfo> declared =
+      *earlier ? **earlier : declare_with_uid(store, mine).and_then([&](RunInfo&& info) {
+        return take_over_name(store, info.declaration.id, has_the_name).map([&] { return std::move(info); });
+      });
   if (!declared) return declared;
   return enlist_if_asked(store, *declared).map([&] { return *declared; });
 }
@@ -53,8 +54,10 @@ Result<std::optional<RunInfo>> find_run(Store& store, const RunId& run) {
 }
 
 Error of_another_copy(const RunId& windows) {
-  return {Code::kConflict, fmt::format("{} has windows of another copy of this run. After `tidepool restore` this one gets its own",
-                                       to_string(windows))};
+  return {Code::kConflict,
+          fmt::format(
+              "{} has windows of another copy of this run. After `tidepool restore` this one gets its own",
+              to_string(windows))};
 }
 
 // The window after their last, if the source is closed and no run has the name that they go by. Else 0.

@@ -86,15 +86,16 @@ void DataChecks::on_released(const Site& /*site*/, Label label) { note_fewer_cop
 RunFacts* DataChecks::run_of(const std::string& key, std::string (*folder)(const RunId&)) {
   if (key.find("/.") != std::string::npos) return nullptr;
   for (auto& [id, run] : history_.runs) {
-    if (key.starts_with(folder(id) + '/')) return &run;
+    if (key.starts_with(folder(history_.whole_id(id)) + '/')) return &run;
   }
   return nullptr;
 }
 
 void DataChecks::on_visible(const std::string& key, const Buffer& bytes) {
+  history_.note_if_pointer(key, bytes);
   const RunFacts* run = run_of(key, layout::manifest_folder);
   if (run == nullptr) return;
-  const RunId& id = run->declaration.id;
+  const RunId& id = history_.whole_id(run->declaration.id);
   const Manifest manifest = decode_manifest(run->declaration, bytes.span()).value();
   scheduler_.require(manifest.step >= run->durable_steps, "step_is_published_once", "{} is replaced", key);
   scheduler_.require(manifest.step <= run->durable_steps, "steps_are_published_in_order",
@@ -198,9 +199,10 @@ void DataChecks::whole_step_has_the_values_sent(const Declaration& declaration, 
       const auto version = sent.extract(stored.box.start);
       has_the_boxes = !version.empty();
       if (!has_the_boxes) break;
-      block_has_the_values_sent(*version.mapped(), step.spec(**field),
-                                layout::step_file(declaration.id, manifest.step, manifest.files[stored.file]),
-                                stored);
+      block_has_the_values_sent(
+          *version.mapped(), step.spec(**field),
+          layout::step_file(history_.whole_id(declaration.id), manifest.step, manifest.files[stored.file]),
+          stored);
     }
     scheduler_.require(has_the_boxes, "results_have_the_values_sent",
                        "level {} of {} step {} has other boxes", level, to_string(declaration.id),

@@ -59,7 +59,7 @@ bool Ending::has_complete_step(const RunFacts& run) const {
 Ending::Obstacle Ending::unpublished_step() {
   for (const auto& [id, run] : history_.runs) {
     if (has_complete_step(run)) return fmt::format("step {} of {} is not", run.durable_steps, to_string(id));
-    if (run.entry.closed() && !history_.world.files.is_durable(layout::closed(id)))
+    if (run.entry.closed() && !history_.world.files.is_durable(layout::closed(history_.whole_id(id))))
       return fmt::format("{} is closed and not put away", to_string(id));
   }
   return std::nullopt;

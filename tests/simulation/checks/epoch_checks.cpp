@@ -70,10 +70,10 @@ void EpochChecks::on_durable(const std::string& key, const Buffer& bytes) {
   if (const Result<OpenMark> mark = unwrap<OpenMark>(FileKind::kLeftRun, bytes.span()))
     marks_[key] = mark->run;
   for (const auto& [id, run] : history_.runs) {
-    if (folder_of(key) != layout::epoch_folder(id)) continue;
+    if (folder_of(key) != layout::epoch_folder(history_.whole_id(id))) continue;
     const Epoch link = unwrap<Epoch>(FileKind::kEpoch, bytes.span()).value();
     stored_[id] = std::max(stored_[id], link.number);
-    decide(id, link, "the store");
+    decide(history_.whole_id(id), link, "the store");
   }
 }
 
@@ -82,7 +82,8 @@ void EpochChecks::on_removed(const std::string& key) {
   if (const auto mark = marks_.extract(key)) unfinished_run_stays_listed(mark.mapped());
   // An exclusive create would succeed a second time.
   for (const auto& [id, run] : history_.runs)
-    scheduler_.require(folder_of(key) != layout::epoch_folder(id), "links_stay", "{} is removed", key);
+    scheduler_.require(folder_of(key) != layout::epoch_folder(history_.whole_id(id)), "links_stay",
+                       "{} is removed", key);
 }
 
 void EpochChecks::link_is_kept(const Site& site, const LedgerPart& tombstone, bool has_drained) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "cluster.hpp"
+#include "common/format/envelope.hpp"
+#include "common/format/layout.hpp"
 #include "common/format/manifest.hpp"
 #include "common/protocol/tuning.hpp"
 #include "helper/node/entries.hpp"
@@ -58,6 +60,17 @@ class History {
     const auto [place, is_new] = labels_.try_emplace({block, digest}, versions.size());
     if (is_new) versions.push_back({.block = block, .digest = digest, .label = place->second});
     return versions[place->second];
+  }
+  // With its uid, once a pointer has given the name to one.
+  [[nodiscard]] const RunId& whole_id(const RunId& run) const { return runs.at(run).entry.declaration.id; }
+  void note_if_pointer(const std::string& key, const Buffer& bytes) {
+    for (auto& [name, run] : runs) {
+      if (key != layout::pointer(name, 0)) continue;
+      const RunUid uid = std::get<0>(unwrap<std::tuple<RunUid>>(FileKind::kPointer, bytes.span()).value());
+      scheduler.require(run.entry.ledger.number == 0, "name_has_one_run", "{} gets another uid",
+                        to_string(name));
+      run.entry.declaration.id = {name.name, name.run, uid};
+    }
   }
   [[nodiscard]] std::optional<Digest> decision(const BlockName& block) const {
     const auto found = decided.find(block);

@@ -105,8 +105,9 @@ Task<> Faults::close_run() {
   note("close");
   const CloseRun request{random_.pick(scene_.history.runs).first};
   const Result<NoReply> closed = co_await scene_.ask(request);
-  scene_.scheduler.require(!closed || scene_.world.files.is_durable(layout::closed(request.run)),
-                           "closed_run_is_in_the_store", "{} is not marked", to_string(request.run));
+  scene_.scheduler.require(
+      !closed || scene_.world.files.is_durable(layout::closed(scene_.history.whole_id(request.run))),
+      "closed_run_is_in_the_store", "{} is not marked", to_string(request.run));
 }
 
 Task<> Faults::disturb_rank() {

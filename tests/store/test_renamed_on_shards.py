@@ -3,10 +3,8 @@
 import numpy as np
 
 import tidepool
-from open_bugs.expecting import BugShown, open_bug
 
 
-@open_bug("a file's shard is chosen by its whole key, with the run's name")
 def test_a_closed_run_can_be_renamed_on_shards(make_pool, tmp_path):
     shards = f"shards://{tmp_path}/a|{tmp_path}/b"
     pool = make_pool(3, "--store", shards)
@@ -22,9 +20,9 @@ def test_a_closed_run_can_be_renamed_on_shards(make_pool, tmp_path):
         return [tidepool.results(shards).run("jet", name)[number]["u"][0] for number in range(20)]
 
     assert values("r") == list(range(20))
-    for folder in list(tmp_path.glob("?/jet/r")):
-        folder.rename(folder.with_name("kept"))
-    try:
-        assert values("kept") == list(range(20))
-    except (KeyError, tidepool.Error) as error:
-        raise BugShown(error) from error
+    assert all(list(tmp_path.glob(f"{shard}/jet/r/*/steps/*/*")) for shard in "ab")
+    names = "r", "kept", "final", "again", "and-again"  # Their pointers' keys hash to both shards.
+    for old, new in zip(names, names[1:]):
+        for folder in list(tmp_path.glob(f"?/jet/{old}")):
+            folder.rename(folder.with_name(new))
+        assert values(new) == list(range(20))

@@ -1,0 +1,1 @@
+tidepool_module(restore tp_ledger tp_reader)

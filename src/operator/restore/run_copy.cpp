@@ -1,0 +1,168 @@
+#include "operator/restore/run_copy.hpp"
+
+#include "common/format/layout.hpp"
+#include "common/format/stripe.hpp"
+#include "results/reader/check.hpp"
+#include "results/reader/reader.hpp"
+
+namespace tp::restore {
+namespace {
+
+constexpr size_t kIndexDigits = 12;
+constexpr size_t kMostStepsNamed = 5;
+constexpr size_t kFilesAtOnce = 8;  // Each is whole in memory.
+
+// The files and folders of a run. Those of the first kind are copied as they are.
+constexpr std::array kOfSteps{"steps", "numbers", "attributes", "digests", "late"};
+constexpr std::array kOfTheRun{"expiry", "expiries", "windows"};
+constexpr std::array kWrittenAnew{"manifests", "epochs", "ledgers",  "claims",   "successors", "members",
+                                  "tally",     "closed", "finished", "deleting", "intact",     "replaced"};
+
+template <class Names>
+bool is_among(const Names& names, std::string_view name) {
+  return std::ranges::count(names, name) > 0;
+}
+
+// Adds the paths of the files in and under `path`, which counts from `base`.
+Result<> add_files(Store& store, const std::string& base, const std::string& path, const StoreEntry& entry,
+                   std::vector<std::string>& paths) {
+  if (!entry.is_folder) {
+    paths.push_back(path);
+    return {};
+  }
+  return store.list(base + '/' + path).and_then([&](const std::vector<StoreEntry>& entries) {
+    Result<> added;
+    for (const StoreEntry& inside : entries) {
+      if (added && !inside.name.starts_with('.'))
+        added = add_files(store, base, path + '/' + inside.name, inside, paths);
+    }
+    return added;
+  });
+}
+
+Result<std::vector<std::string>> list_files(Store& store, const RunId& run,
+                                            const std::function<bool(const std::string&)>& is_wanted) {
+  const std::string base = layout::run_folder(run);
+  const Result<std::vector<StoreEntry>> entries = store.list(base);
+  if (!entries) return fail(entries.error());
+  std::vector<std::string> paths;
+  for (const StoreEntry& entry : *entries) {
+    const Result<> added =
+        is_wanted(entry.name) ? add_files(store, base, entry.name, entry, paths) : Result<>();
+    if (!added) return fail(added.error());
+  }
+  return paths;
+}
+
+bool is_left_out(const std::string& path, StepIndex end) {
+  if (path.ends_with(".begun")) return true;  // That window was begun for the former uid.
+  const size_t slash = path.find('/');
+  return slash != std::string::npos && is_among(kOfSteps, path.substr(0, slash)) &&
+         layout::number_in(path.substr(slash + 1, kIndexDigits)).value_or(0) >= end;
+}
+
+// A damaged one stays as it is, for `salvage` to report.
+Buffers stripe_of(const RunId& run, const Buffer& bytes) {
+  Result<Stripe> stripe = decode_stripe(bytes);
+  if (!stripe) return {bytes};
+  stripe->run = run;
+  return encode_stripe(*stripe);
+}
+
+Result<> copy_files(const Run& from, Store& store, const RunId& to, StepIndex end, const Progress& progress) {
+  Result<std::vector<std::string>> paths = list_files(from.store(), from.id(), [](const std::string& name) {
+    return is_among(kOfSteps, name) || is_among(kOfTheRun, name);
+  });
+  if (!paths) return fail(paths.error());
+  std::erase_if(*paths, [&](const std::string& path) { return is_left_out(path, end); });
+  progress(fmt::format("copying {} files of {}", paths->size(), to_string(to)));
+  return for_each_in_parallel(paths->size(), std::min(kFilesAtOnce, store.calls_at_once()), [&](size_t at) {
+    const std::string& path = (*paths)[at];
+    return from.store()
+        .read_all(layout::run_folder(from.id()) + '/' + path)
+        .and_then([&](const Buffer& bytes) {
+          return store.put(layout::run_folder(to) + '/' + path,
+                           path.ends_with(layout::kStripeSuffix) ? stripe_of(to, bytes) : Buffers{bytes});
+        });
+  });
+}
+
+// A manifest names its run. One that is damaged or lost is left for the check to report.
+Result<> copy_manifest(const Run& from, Store& store, const RunId& to, StepIndex index, StepState state) {
+  Result<std::optional<Manifest>> manifest = read_manifest(from.store(), from.declaration(), index);
+  if (!manifest && (!is_damage(manifest.error()) || state != StepState::kDeleted))
+    return is_damage(manifest.error()) ? Result<>() : fail(manifest.error());
+  if (!manifest || !*manifest) return store.put(layout::manifest(to, index), {});
+  const RunUid named = std::exchange((*manifest)->run, to.uid);
+  if (named != RunUid::kUnknown && named != from.id().uid && from.id().uid != uid_of_earlier_run(from.id()))
+    return damaged(layout::manifest(from.id(), index), "it is the manifest of another run");
+  return store.put(layout::manifest(to, index), {encode_manifest(**manifest)});
+}
+
+Result<> copy_manifests(const Run& from, Store& store, const RunId& to, std::span<const StepState> listed) {
+  std::vector<StepRange> deleted;
+  for (StepIndex index = 0; index < listed.size(); ++index) {
+    if (listed[index] == StepState::kDeleted) deleted.push_back({index, index + 1});
+  }
+  return store
+      .overlap(listed.size(),
+               [&](size_t index) { return copy_manifest(from, store, to, index, listed[index]); })
+      .and_then([&] { return mark_deleted(store, to, deleted); });
+}
+
+Result<> check_steps(const Run& from, const Run& copy, std::span<const StepState> listed) {
+  const Result<std::vector<DamagedStep>> found = find_damaged_steps(copy, listed);
+  if (!found || found->empty()) return found.map([](const auto& /*none*/) {});
+  std::string named;
+  for (const DamagedStep& step : std::span(*found).first(std::min(found->size(), kMostStepsNamed))) {
+    const Result<int64_t> number = from.numbering().number_of(step.index);
+    // The original's cause names the file that the user has to mend.
+    const Result<> original = check_step(from, step.index);
+    named += fmt::format("\n  {}: {}",
+                         number ? fmt::format("step {}", *number) : from.declaration().step_name(step.index),
+                         original ? step.cause : original.error().message);
+  }
+  return fail(Code::kCorrupt, "{} of the copy's steps cannot be read:{}", found->size(), named);
+}
+
+}  // namespace
+
+Result<Run> copy_run(const Run& from, Store& store, const RunId& to, const Progress& progress,
+                     StepIndex end) {
+  Result<std::vector<StepState>> listed = list_steps(from.store(), from.info());
+  if (!listed) return fail(listed.error());
+  listed->resize(std::min<StepIndex>(listed->size(), end));
+  RunInfo info = from.info();
+  info.declaration.id = to;
+  info.has_intact_mark = true;
+  const Run copy = borrow_run(store, info);
+  // The declaration is first, so that the room which an interrupted copy takes is counted.
+  return store.put(layout::declaration(to), {wrap(FileKind::kRunInfo, info)})
+      .and_then([&] { return copy_files(from, store, to, end, progress); })
+      .and_then([&] { return copy_manifests(from, store, to, *listed); })
+      .and_then([&] {
+        progress(fmt::format("checking {} steps of {}", listed->size(), to_string(to)));
+        return check_steps(from, copy, *listed);
+      })
+      .map([&] { return copy; });
+}
+
+// Without `intact`, what is left passes for late requests and not for damage. Files that users have added
+// stay.
+Result<> discard_run(Store& store, const RunId& run) {
+  const Result<std::vector<std::string>> paths = list_files(store, run, [](const std::string& name) {
+    return is_among(kOfSteps, name) || is_among(kOfTheRun, name) || is_among(kWrittenAnew, name) ||
+           name.starts_with(layout::kDeletionPrefix);
+  });
+  if (!paths) return fail(paths.error());
+  return store.remove(layout::intact(run))
+      .and_then(
+          [&] { return run.uid.has_own_folder() ? store.remove(layout::declaration(run)) : Result<>(); })
+      .and_then([&] {
+        return store.overlap(paths->size(), [&](size_t at) {
+          return store.remove(layout::run_folder(run) + '/' + (*paths)[at]);
+        });
+      });
+}
+
+}  // namespace tp::restore
