@@ -91,8 +91,8 @@ def test_a_copy_can_get_another_name_beside_its_original(pool, backup):
 def test_a_copy_that_lacks_anything_is_refused_and_changes_nothing(pool, backup):
     [folder] = backup.glob("*/steps/..")
     before = files_in(pool.store / "jet")
-    for pattern, cause in (("steps/*1/*.pack", "step 1"), ("manifests/*0", "step 0"), ("manifests/*1", "step 1"),
-                           ("steps/*2/*.pack", "saved blocks of step 2"), ("declaration", "no declaration")):
+    for pattern, cause in {"steps/*1/*.pack": "step 1", "manifests/*0": "step 0", "manifests/*1": "step 1",
+                           "steps/*2/*.pack": "saved blocks of step 2", "declaration": "no decl"}.items():
         whole = {file: file.read_bytes() for file in folder.glob(pattern)}
         for file in whole:
             file.unlink()
@@ -160,7 +160,8 @@ def test_a_finished_run_with_deleted_steps_moves_to_another_store(pool, make_poo
     assert "were not restored" in other.run("restore", "ocean", "--from", pool.store / "sea/a").stdout
     run = tidepool.results(store).run("ocean", "a")
     assert run.steps() == [2, 3] and run.state() == "finished"
-    assert run[3]["u"][0] == 3 and run[3]["note"][...] == "step 3" and run[3].attributes["title"] == "x" * 1000
+    assert run[3]["u"][0] == 3 and run[3]["note"][...] == "step 3"
+    assert run[3].attributes["title"] == "x" * 1000
     if kind == "bucket":
         other.run("restore", "again", "--from", store.replace("?", "/ocean/a?"))
         assert tidepool.results(store)["again"][2]["u"][0] == 2

@@ -381,7 +381,9 @@ Result<std::vector<RunInfo>> list_runs(Store& store, const std::string& name) {
   const Result<> read = store.overlap(entries->size(), [&](size_t at) -> Result<> {
     const auto run = layout::unescape((*entries)[at].name);
     if (!(*entries)[at].is_folder || !run) return {};
-    return runs_that_had_name(store, {name, *run}).map([&](auto&& some) { found[at] = std::move(some); });
+    return runs_that_had_name(store, {name, *run}).map([&](std::vector<RunInfo>&& some) {
+      found[at] = std::move(some);
+    });
   });
   if (!read) return fail(read.error());
   for (std::vector<RunInfo>& some : found) std::ranges::move(some, std::back_inserter(runs));
