@@ -27,7 +27,7 @@ A code that uses ADIOS2 should reach the pool by its XML alone. A probe plug-in,
 
 - **When a deferred array is read.** The manual allows any time until `PerformPuts`. BP5 copies arrays under 4 MiB at once, so a program that reuses a small buffer works there,
   and so does one that fills a large buffer late. Only BP5's own rule keeps both right.
-- **Each `Open` is a run.** Readers need `Close` to end the stream, and a finished run takes no more. Finishing at exit instead would hang a reader in the same MPI job.
+- **Each `Open` is [a run](adios2-openings.md).** Readers need `Close` to end the stream, and a finished run takes no more. Finishing at exit instead would hang a reader in the same MPI job.
   The timeline already means what is needed: a run from step 0 replaces the file, and a later one appends.
 - **Attributes.** openPMD reads them by exact type, and has names such as `__openPMD_internal/...`, which are reserved here. One text with all of them would hide them from
   xarray and ParaView. So they are plain attributes, with notes where name or type is lost, on a scalar that also carries the layout's version.

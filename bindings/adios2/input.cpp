@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "front/capi/engine_calls.hpp"
 #include "stored_form.hpp"
 
 namespace tp::adios {
@@ -22,6 +23,10 @@ bool writes_anew(const tidepool::Run& run) {
       .contains(kModeAttribute);
 }
 
+bool is_opening_of(const std::string& run, const std::string& given) {
+  return run.size() == given.size() + kEngineSuffixBytes && run.starts_with(given + '-');
+}
+
 [[noreturn]] void refuse_missed(int64_t number) {
   refuse(
       "step {} has expired or been deleted before it was read. To go on with the steps that are left, set "
@@ -38,8 +43,17 @@ Input::Input(const Settings& settings, const std::string& path)
       skips_deleted_(settings.skips_deleted),
       open_timeout_s_(settings.open_timeout_s > 0 ? settings.open_timeout_s : kDefaultOpenTimeoutS) {}
 
+// The engine's own runs only begin with the name that their writer gave.
+std::vector<std::string> Input::runs_named() const {
+  std::vector<std::string> runs = results_.runs(simulation_);
+  std::erase_if(
+      runs, [&](const std::string& run) { return run != *named_run_ && !is_opening_of(run, *named_run_); });
+  return runs.empty() ? std::vector{*named_run_} : runs;
+}
+
 bool Input::find_run() {
-  const std::vector<std::string> runs = named_run_ ? std::vector{*named_run_} : results_.runs(simulation_);
+  if (named_run_ && run_) return false;
+  const std::vector<std::string> runs = named_run_ ? runs_named() : results_.runs(simulation_);
   const auto open = [&](const std::string& name) {
     return name == run_name_ ? *run_ : results_.run(simulation_, name);
   };

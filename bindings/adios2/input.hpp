@@ -22,6 +22,7 @@ class Input {
   size_t count_ahead(std::optional<tidepool::Step>& last);
 
  private:
+  [[nodiscard]] std::vector<std::string> runs_named() const;
   // Takes up the newest run that has not ended without a step, and says whether that is another than before.
   bool find_run();
   void list_timeline();

@@ -5,6 +5,7 @@
 
 #include <unordered_map>
 
+#include "members.hpp"
 #include "types.hpp"
 
 // ADIOS2 exports these three functions, and installs no header for them.
@@ -136,6 +137,15 @@ Opening opening_of(adios2::Engine engine) {
   const CoreEngine& core = *std::bit_cast<const CoreEngine*>(engine);
   require_layout(core.name.size() == engine.Name().size() && core.mode == engine.OpenMode());
   return {engine.Name(), core.communicator.Rank(), core.communicator.Size()};
+}
+
+uint64_t members_of(adios2::Engine engine) {
+  const adios2::helper::Comm& communicator = std::bit_cast<const CoreEngine*>(engine)->communicator;
+  if (communicator.Size() == 1) return 0;
+  // The library that implements the communicator is the one that knows this MPI.
+  Dl_info library{};
+  require_layout(dladdr(*static_cast<void* const*>(communicator.implementation), &library) != 0);
+  return digest_of_members(library.dli_fname, &communicator, communicator.Size());
 }
 
 void forward_data_writes(adios2::Engine engine) {

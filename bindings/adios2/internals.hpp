@@ -16,7 +16,9 @@ struct Opening {
   std::string path;
   int rank = 0;
   int ranks = 1;
-  std::string place;  // The path, made absolute and normal.
+  uint64_t members = 0;  // For a writer: see members_of().
+  uint64_t count = 0;    // For a writer: see Output::count().
+  std::string place;     // The path, made absolute and normal.
 
   [[nodiscard]] bool has_file_of(const Opening& other) const {
     return path == other.path || place == other.place;
@@ -25,6 +27,9 @@ struct Opening {
 
 std::vector<adios2::Engine> engines_of(adios2::IO io);
 Opening opening_of(adios2::Engine engine);
+// A digest of the communicator's processes, in their order. It asks no other process. Throws for an MPI that
+// is not known.
+uint64_t members_of(adios2::Engine engine);
 // ADIOS2 drops a plug-in's PerformDataWrite, after which the program may reuse or free its deferred arrays.
 // This makes that call a PerformPuts, for one engine.
 void forward_data_writes(adios2::Engine engine);

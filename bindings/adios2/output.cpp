@@ -3,10 +3,11 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <charconv>
+#include <filesystem>
 #include <mutex>
 #include <utility>
 
+#include "common/base/digest.hpp"
 #include "front/capi/engine_calls.hpp"
 #include "stored_form.hpp"
 
@@ -20,10 +21,7 @@ struct Output::History {
   };
 
   std::atomic<bool> is_open = false;  // The Output that sets it owns the rest.
-  Opening opening;                    // The latest.
-  std::string first_run;
-  std::string last_run;  // Empty before the first.
-  int runs = 0;  // That are named after the first, up to the last. It need not have had a part in all.
+  Opening opening;                    // The latest. Its path is empty before the first.
   int64_t next_step = 0;
   std::optional<Connection> connection;
 };
@@ -38,103 +36,75 @@ std::shared_ptr<Output::History> history_of(const std::string& pool, const std::
   return all.try_emplace({getpid(), pool, simulation}, std::make_shared<Output::History>()).first->second;
 }
 
-// The number after the steps of the runs that have followed this process's last, if they have any. Every rank
-// finds the same, since no step of a new run is complete before all have looked.
-std::optional<int64_t> end_of_later_runs(const Output::History& history,
-                                         const tidepool::Simulation& simulation, double seconds = 0) {
-  int64_t end = 0;
-  const tidepool_status status =
-      tidepool_engine_step_after(simulation.handle(), history.last_run.c_str(), seconds, &end);
-  if (status == TIDEPOOL_NOT_FOUND) return std::nullopt;
-  tidepool::check(status);
-  return end;
+// A path need not be text that an attribute can hold.
+std::string note_on(const std::string& path) {
+  const std::filesystem::path file = (std::filesystem::path(path) / "").lexically_normal().parent_path();
+  return check_attributes({{kFileNote, {.text = file}}})
+             ? file.string()
+             : fmt::format("~{:016x}", checksum(bytes_of(file.string())));
 }
 
-// Nothing if the run belongs to an earlier opening, in which this process had no part.
-std::optional<tidepool::Simulation> join(const tidepool::Pool& pool, tidepool::Declaration run,
-                                         bool appends) {
-  // A run that a program has left open may be opened in either mode.
-  for (const bool is_marked : {!appends, appends}) {
-    run.attributes = is_marked ? tidepool::Attributes{{kModeAttribute, "Write"}} : tidepool::Attributes();
-    try {
-      const tidepool::Simulation simulation = pool.open(run);
-      if (tidepool_engine_was_finished(simulation.handle())) return std::nullopt;
-      tidepool::check(tidepool_engine_leave_if_superseded(simulation.handle()));
-      return simulation;
-    } catch (const tidepool::Error& error) {
-      if (error.status() != TIDEPOOL_CONFLICT && error.status() != TIDEPOOL_CLOSED) throw;
-    }
+tidepool::Simulation open_own_run(const tidepool::Pool& pool, const Settings& settings,
+                                  const Opening& opening, bool appends) {
+  const std::string name = settings.simulation(opening.path);
+  const tidepool::Attributes mode{{kModeAttribute, "Write"}};
+  const std::vector<tidepool_attribute> attributes = tidepool::detail::c_attributes(mode);
+  const tidepool_declaration declaration{.struct_size = sizeof(tidepool_declaration),
+                                         .name = name.c_str(),
+                                         .run = settings.run ? settings.run->c_str() : nullptr,
+                                         .step_stride = 1,
+                                         .attributes = attributes.data(),
+                                         .attribute_count = appends ? 0 : attributes.size(),
+                                         .writer = opening.rank,
+                                         .writers = opening.ranks};
+  tidepool_sim* sim = nullptr;
+  tidepool::check(
+      tidepool_engine_open(pool.handle(), &declaration, mix(opening.members, opening.count), &sim));
+  return tidepool::Simulation({std::make_shared<tidepool::Pool>(pool), sim});
+}
+
+int64_t first_step(const tidepool::Simulation& simulation, const Settings& settings, const Opening& opening,
+                   bool appends) {
+  int64_t number = 0;
+  if (appends && settings.append_after != 0) {
+    tidepool::check(tidepool_engine_follow(simulation.handle(), &number));
+    return settings.kept_of(number);
   }
-  return std::nullopt;
-}
-
-std::string default_run(const tidepool::Pool& pool, const std::string& name) {
-  const char* run = nullptr;
-  tidepool::check(tidepool_engine_default_run(pool.handle(), name.c_str(), &run));
-  return run;
-}
-
-// Of the newest run that has a step: 1 if it is `first_run`, 2 for the next name, and so on. Otherwise 0.
-int count_of_last_run(const tidepool::Pool& pool, const std::string& name, const std::string& first_run) {
-  const char* text = "";
-  tidepool::check(tidepool_engine_last_run(pool.handle(), name.c_str(), &text));
-  const std::string_view run = text;
-  if (run == first_run) return 1;
-  if (!run.starts_with(first_run + '.')) return 0;
-  uint16_t count = 0;
-  return std::from_chars(text + first_run.size() + 1, text + run.size(), count).ptr == text + run.size()
-             ? count
-             : 0;
+  // Several files make up the simulation, and those before this one stay.
+  if (!appends && settings.name && !settings.finishes) {
+    tidepool::check(tidepool_engine_find_step(simulation.handle(), kNotesField, kFileNote,
+                                              note_on(opening.path).c_str(), &number));
+  }
+  return number;
 }
 
 void open_run(Output::History& history, const Settings& settings, const Opening& opening, bool appends) {
-  constexpr int kMostPassedOver = 10'000;
-  const std::string name = settings.simulation(opening.path);
-  if (history.runs > 0 && settings.finishes && !opening.has_file_of(history.opening)) {
+  if (!history.opening.path.empty() && settings.finishes && !opening.has_file_of(history.opening)) {
     refuse(
         "{} would replace {} as simulation {}: give each its own Name, or set Finish to false to join "
         "them",
-        quoted_text(opening.path), quoted_text(history.opening.path), quoted_text(name));
+        quoted_text(opening.path), quoted_text(history.opening.path),
+        quoted_text(settings.simulation(opening.path)));
   }
   const tidepool::Pool pool(settings.pool, {.open_timeout = settings.open_timeout_s});
-  if (history.runs == 0) history.first_run = settings.run ? *settings.run : default_run(pool, name);
-  // A killed job has left its run open, and its ranks at different steps.
-  const bool may_follow_a_kill = history.runs == 0 && appends && settings.finishes && opening.ranks > 1;
-  const int taken = may_follow_a_kill ? count_of_last_run(pool, name, history.first_run) : history.runs;
-  for (int count = taken + 1; count <= taken + kMostPassedOver; ++count) {
-    const std::string run = count == 1 ? history.first_run : fmt::format("{}.{}", history.first_run, count);
-    const std::optional<tidepool::Simulation> simulation = join(pool,
-                                                                {.name = name,
-                                                                 .run = count == 1 ? settings.run : run,
-                                                                 .writer = opening.rank,
-                                                                 .writers = opening.ranks},
-                                                                appends);
-    if (!simulation) continue;
-    const bool keeps_steps = appends && settings.append_after != 0;
-    history.next_step =
-        keeps_steps ? settings.kept_of(end_of_later_runs(history, *simulation).value_or(history.next_step))
-                    : 0;
-    history.last_run = run;
-    history.runs = count;
-    history.connection = {pool, *simulation};
-    return;
-  }
-  refuse("simulation {} has no free run named after {}: give it another Run", quoted_text(name),
-         quoted_text(history.first_run));
+  const tidepool::Simulation simulation = open_own_run(pool, settings, opening, appends);
+  history.next_step = first_step(simulation, settings, opening, appends);
+  history.connection = {pool, simulation};
 }
 
 // Whether the run that Close has left open can take the steps of this opening.
 bool goes_on(const Output::History& history, const Settings& settings, const Opening& opening, bool appends) {
-  constexpr double kPatienceS = 2;
-  if (opening.rank != history.opening.rank || opening.ranks != history.opening.ranks) return false;
-  if (!appends || !opening.has_file_of(history.opening)) return true;
+  constexpr double kPatienceS = 2;  // A run that is open goes on without the store.
+  if (opening.members != history.opening.members) return false;
+  tidepool_sim* const sim = history.connection->simulation.handle();
+  bool is_open = false;
+  tidepool::check(tidepool_engine_is_open(sim, &is_open));
+  if (!is_open || !appends || !opening.has_file_of(history.opening)) return is_open;
   if (settings.kept_of(history.next_step) < history.next_step) return false;
-  try {
-    return !end_of_later_runs(history, history.connection->simulation, kPatienceS);
-  } catch (const tidepool::Error& error) {
-    if (error.status() != TIDEPOOL_TIMEOUT) throw;
-    return true;  // A run that is open goes on without the store.
-  }
+  // One that has written the file anew has closed nothing.
+  bool is_superseded = false;
+  tidepool::check(tidepool_engine_is_superseded(sim, kPatienceS, &is_superseded));
+  return !is_superseded;
 }
 
 void finish_run(Output::History& history) {
@@ -161,7 +131,23 @@ void finish_run(Output::History& history) {
   if (failure) std::rethrow_exception(failure);
 }
 
+// Its steps were saved when their files were closed, and whoever has appended since has closed it.
+void leave_run(Output::History& history) {
+  try {
+    finish_run(history);
+  } catch (const tidepool::Error& error) {
+    if (error.status() != TIDEPOOL_CLOSED) throw;
+  }
+}
+
 }  // namespace
+
+uint64_t Output::count(const Settings& settings, const Opening& opening) {
+  static std::mutex mutex;
+  static std::map<std::pair<std::string, uint64_t>, uint64_t> counts;  // A pool may have several spellings.
+  const std::scoped_lock lock(mutex);
+  return ++counts[{settings.simulation(opening.path), opening.members}];
+}
 
 Output::Output(const Settings& settings, const Opening& opening, bool appends)
     : history_(history_of(settings.pool, settings.simulation(opening.path))), finishes_(settings.finishes) {
@@ -171,7 +157,7 @@ Output::Output(const Settings& settings, const Opening& opening, bool appends)
   }
   try {
     if (history_->connection && (finishes_ || !goes_on(*history_, settings, opening, appends)))
-      finish_run(*history_);
+      leave_run(*history_);
     if (!history_->connection) open_run(*history_, settings, opening, appends);
     history_->opening = opening;
   } catch (...) {
@@ -183,6 +169,8 @@ Output::Output(const Settings& settings, const Opening& opening, bool appends)
 Output::~Output() { history_->is_open = false; }
 
 int64_t Output::next_step() const { return history_->next_step; }
+
+std::string Output::file() const { return note_on(history_->opening.path); }
 
 tidepool::StepWriter Output::begin_step() {
   return history_->connection->simulation.step(history_->next_step++);

@@ -11,6 +11,8 @@ namespace tp::adios {
 // A scalar with the version of this format. Its attributes are the notes.
 constexpr const char* kNotesField = "adios2";
 constexpr uint8_t kFormatVersion = 1;
+// The note that has the path of the step's file, as it was given.
+constexpr const char* kFileNote = "file";
 // In the declaration of a run that writes its file anew.
 constexpr const char* kModeAttribute = "adios2_mode";
 

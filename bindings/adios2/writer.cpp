@@ -122,8 +122,14 @@ class Writer final : public Engine {
   size_t current_step() const override { return is_closed_ ? 0 : output().next_step() - (step_ ? 1 : 0); }
 
   Output& output() const {
-    if (!output_)
-      output_ = std::make_unique<Output>(settings_, opening(), m_OpenMode == adios2::Mode::Append);
+    if (output_) return *output_;
+    if (!counted_) {  // Only once, so that a rank which tries again stays with the others.
+      Opening opened = opening();
+      opened.members = members_of(handle());
+      opened.count = Output::count(settings_, opened);
+      counted_ = opened;
+    }
+    output_ = std::make_unique<Output>(settings_, *counted_, m_OpenMode == adios2::Mode::Append);
     return *output_;
   }
 
@@ -265,11 +271,13 @@ class Writer final : public Engine {
     now.notes.merge(variable_notes_);
     // Each rank of openPMD takes it from its own clock.
     if (rank_ != 0 && now.of_run.contains("/openPMD")) now.of_run.erase("/date");
+    if (rank_ == 0) now.notes[kFileNote] = {.text = output().file()};
     step_->set_attributes(changes(now.of_run, sent_.of_run));
     const tidepool::Field notes{.name = kNotesField, .attributes = changes(now.notes, sent_.notes)};
     if (rank_ == 0 || !notes.attributes.empty()) step_->put(notes, kFormatVersion);
   }
 
+  mutable std::optional<Opening> counted_;
   mutable std::unique_ptr<Output> output_;
   std::optional<tidepool::StepWriter> step_;
   size_t rank_ = 0;

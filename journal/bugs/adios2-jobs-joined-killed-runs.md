@@ -7,22 +7,13 @@ Its restart with `AppendAfterSteps` got a conflict. And after a killed append, e
 
 **Cause.** Each joined the first run that was open and had its number of writers.
 
-**Fix.** A job of one rank too passes over a run that has its steps, if a later run has published any.
+**Fix.** [No opening joins another's run](../adios2-openings.md).
 
-**Test.** `test_a_job_of_one_rank_passes_over_a_superseded_run`.
+**Tests.** `test_a_job_of_one_rank_passes_over_a_superseded_run`, `test_a_job_passes_over_an_open_run_that_cannot_take_its_steps` and `test_a_job_passes_over_a_run_that_was_killed_before_its_first_step`.
 
-**Cost.** One more call if a job of one rank joins a run that has steps.
-
-**Two further fixes were undone.** Testers broke both.
+**Two earlier fixes were undone.** Both judged a run by its steps, and testers broke both.
 
 | Attempt | What it caused |
 |---|---|
 | A job passes over a run whose steps it would replace | It ended the errors. But if that job died in its first step, the next append joined the older run, and an ADIOS2 reader got no step and no end. Or the append joined a stepless run that was superseded. An error is better than either |
 | A job of one rank checks every run that it opens, also a stepless one | One damaged declaration of an old run failed every later job of that simulation |
-
-**Left.** The errors: close the killed run first, or leave `Run` out. A job also joins a superseded run that has no step, or whose successor's steps are saved and not yet published, and the timeline then lacks its steps.
-A whole fix would have the pool give each opening a run that is newer than all others. That has not been built.
-`test_a_job_passes_over_an_open_run_that_cannot_take_its_steps` and `test_and_one_that_was_killed_before_its_first_step` are expected to fail.
-
-**Also with no kill.** A tester of those fixes found that one rank with `Finish=false` and `AppendAfterSteps` joins the run that it left open. `Close` throws, and the
-timeline keeps the step that was to be dropped. No fix was tried.

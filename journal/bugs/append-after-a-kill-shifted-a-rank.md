@@ -6,18 +6,9 @@
 
 **Cause.** Ranks agree on where to begin only because no step of a new run is complete before all have looked. The restart had joined the open run.
 
-**Fix.** Before it opens a run, an appending job of several ranks asks for the newest one with a complete step, and takes the name after it.
+**First fix.** An appending job of several ranks took the name after the newest run with a complete step. That left `Finish=false`, and a job that died in its first step.
+Applied to those too, it split a program in which ranks 0 and 1 append, and then ranks 0 and 2: rank 2 makes the same calls, and finds the same run, as a rank of a restart.
 
-**A bug that this caused.** The killed run stayed open, and the tester of the fix found that a later job wrote into it, out of readers' sight. A rank that finds its own steps in a run now passes it over if a later run has any.
+**Fix.** [No opening joins another's run](../adios2-openings.md), and an append closes the killed one before it reads its end.
 
-**Test.** `test_an_append_after_a_kill_keeps_its_ranks_in_step`.
-
-**Cost.** Two or three more calls at a process's first append.
-
-**Left.** With `Finish=false`, programs go on with one open run on purpose, and a job that died in its first step leaves no complete one. A rank cannot tell its living peers' endings from a dead job's.
-A job that writes anew still joins a killed run that is the newest, and gets an error unless it repeats that run's steps.
-`test_also_if_its_runs_are_left_open` is expected to fail.
-
-**An attempt for `Finish=false` failed.** With the fix applied to those jobs too, that test passed. But a program in which ranks 0 and 1 append, and then ranks 0 and 2, lost its second step.
-Rank 0 went on with its open run, as the manual promises, and rank 2 took itself for a restart and began the next. Both exited with 0, and neither half was published.
-Rank 2 makes the same calls, and finds the same run, as a rank of a restart. `test_other_ranks_of_a_program_go_on_with_the_run_that_it_has_left_open` now holds that case.
+**Tests.** `test_an_append_after_a_kill_keeps_its_ranks_in_step`, the same `_if_runs_are_left_open`, and `test_other_ranks_of_a_program_append_in_their_turn`.

@@ -11,8 +11,10 @@
 **Cause.** [The earlier fix](append-replaced-kept-steps.md) has two holes. `has_foreign_successor` takes any `case.DIGITS` for the program's own run.
 With `Finish=false`, `Output`'s constructor skips `open_run`, so 4 becomes a superseded step 2, and `AppendAfterSteps` is ignored.
 
-**Fix.** No name is judged. A run that is newer than the process's last, and has a complete step, was written without it, and gives the end. With `Finish=false`, an append to the same file asks that too, and begins a new run if the end has moved.
+**Fix.** No name is judged. [An append closes the run before it](../adios2-openings.md), and with `Finish=false` each `Open` asks its run's ledger whether that has happened.
+A first fix asked the store instead, and so missed another program's append while the store was down.
 
-**Tests.** `test_appending_keeps_another_program_s_steps` and `test_a_run_that_is_left_open_drops_the_steps_that_it_is_told_to`.
+**Tests.** `test_appending_keeps_another_program_s_steps`, `test_a_run_that_is_left_open_drops_the_steps_that_it_is_told_to` and `test_an_append_waits_for_the_store_if_another_program_has_appended`.
 
-**Cost.** With `Finish=false`, each append to the same file makes a call. If the store does not answer in 2 s, the open run goes on, as sends do in an outage. Had another program appended just before, these steps are then superseded, and read only through their run.
+**Left.** A program that writes the file anew closes nothing, so only the store knows of it. If the store does not answer in 2 s, the open run goes on, as sends do in an outage. Its steps are then superseded, and read only through their run.
+A fix needs a note in the older run's ledger that stops no writer. `test_an_append_waits_for_the_store_if_another_program_has_rewritten_the_file` is expected to fail.

@@ -8,5 +8,6 @@
 
 **An attempt failed.** With `Name` and `Finish=false`, every file was appended. The restart then kept the earlier files, but a job of two files that was run again read as 0, 1, 0, 1, against the manual.
 
-Telling the two apart needs each step to record its file's name, and the pool to search those, since ranks need not see the store. That changes the protocol, and has not been built.
-`test_a_restart_with_a_file_for_each_step_keeps_the_earlier_files` is expected to fail.
+**Fix.** [Each step notes its file](../adios2-openings.md), and the pool searches the timeline for it, since ranks need not see the store. Steps of earlier releases have no note, so a file that is written after those begins at step 0, as it did.
+
+**Test.** `test_a_restart_with_a_file_for_each_step_keeps_the_earlier_files`.

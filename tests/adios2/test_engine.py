@@ -142,13 +142,13 @@ with adios2.Stream(io, "native", "r") as file:
 
 
 def test_appending_waits_for_steps_that_are_saved_and_unpublished(site):
-    site.use_pool(Run="first", Finish="false")
+    site.use_pool(Finish="false")
     site.python(WRITE + "write('behind.bp', 'w', 0)")
-    published(site.pool, "behind", 0)
-    blocker = RunPaths(site.pool.store, "behind", "first").step(1)
+    first = published(site.pool, "behind", 0).run
+    blocker = RunPaths(site.pool.store, "behind", first).step(1)
     blocker.write_text("A file in the place of a step's folder keeps it from being published.")
     with tidepool.connect(site.pool.file) as pool:
-        sim = pool.open("behind", "first", writer=0, writers=1, attributes={"adios2_mode": "Write"})
+        sim = pool.open("behind", first, writer=0, writers=1, attributes={"adios2_mode": "Write"})
         for number in 1, 2:
             with sim.step(number) as step:
                 step.put("n", number)

@@ -1,5 +1,8 @@
 """Files that are opened again and again: by other programs, other ranks, and readers."""
 
+import glob
+import os
+import random
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,7 +12,7 @@ from faults.rig.network import namespaces_unavailable
 from open_bugs.expecting import expect, open_bug
 from support.adios2_site import WRITE, values_in
 from support.build import TIDEPOOL
-from support.layout import RunPaths, RunPattern
+from support.layout import RunPattern
 from support.processes import wait_until
 from support.writing import published
 
@@ -165,7 +168,7 @@ with adios2.Stream(io, "f", "r") as file:
 
 
 def test_appending_waits_for_the_program_s_own_steps_too(site):
-    planned = RunPattern(site.pool.store, "own", "r")
+    planned = RunPattern(site.pool.store, "own")
     site.use_pool(Run="r", OpenTimeoutSecs=5)
     done = site.python(WRITE + f"""
 import glob, pathlib
@@ -177,7 +180,8 @@ with adios2.Stream(io, "own.bp", "w") as file:
         blocker.touch()
         file.write("n", np.array(0))
 write("own.bp", "a", 2)""", check=False)
-    RunPaths(site.pool.store, "own", "r").step(1).unlink()
+    [blocker] = glob.glob(str(planned.step(1)))
+    os.unlink(blocker)
     assert "has yet to publish" in done.stderr
 
 
@@ -202,7 +206,8 @@ with adios2.Stream(io, "outage.bp", "w") as file:
     assert len(list(tidepool.results(site.pool.store)["outage"].follow(timeout=60))) == 1
 
 
-def append_in_an_outage(site, pool, meanwhile):
+def append_in_an_outage(site, pool, meanwhile, seconds=600):
+    """The store is back once the append has returned, or after so many seconds."""
     site.pool = pool
     site.use_pool(Finish="false")
     site.python(OTHER + f"""
@@ -211,9 +216,10 @@ write("f", "w", 0); {meanwhile}
 store = pathlib.Path("{pool.store}")
 away = store.rename(store.with_name("away"))
 store.touch()
+mender = subprocess.Popen(["bash", "-c", 'read -t {seconds}; rm "$0"; mv "$1" "$0"', store, away],
+                          stdin=subprocess.PIPE)
 write("f", "a", 9)
-store.unlink()
-away.rename(store)""")
+mender.communicate()""")
 
 
 def test_a_run_that_is_left_open_takes_appends_while_the_store_is_down(site, make_pool):
@@ -221,10 +227,21 @@ def test_a_run_that_is_left_open_takes_appends_while_the_store_is_down(site, mak
     assert values_in(site, "f", 1) == [0, 9]
 
 
-@open_bug("only the store knows of the other program's run")
-def test_and_they_follow_those_of_another_program(site, make_pool):
-    append_in_an_outage(site, make_pool(3), "other({'Finish': 'true'}, 'f', 'a', 1)")
+def test_an_append_waits_for_the_store_if_another_program_has_appended(site, make_pool):
+    append_in_an_outage(site, make_pool(3), "other({'Finish': 'true'}, 'f', 'a', 1)", seconds=6)
+    assert values_in(site, "f", 2) == [0, 1, 9]
+
+
+@open_bug("only the store knows of a run that has written the file anew")
+def test_an_append_waits_for_the_store_if_another_program_has_rewritten_the_file(site, make_pool):
+    append_in_an_outage(site, make_pool(3), "other({'Finish': 'true'}, 'f', 'w', 1)", seconds=6)
     expect(len(tidepool.results(site.pool.store).runs("f")) == 3, "the step went into a superseded run")
+
+
+def test_a_run_that_is_left_open_follows_a_program_that_has_rewritten_its_file(site):
+    site.use_pool(Finish="false")
+    site.python(OTHER + "write('over', 'w', 0); other({}, 'over', 'w', 1, 2); write('over', 'a', 3)")
+    assert values_in(site, "over", 2) == [1, 2, 3]
 
 
 def steps_after_kills(site, name, jobs, **parameters):
@@ -262,7 +279,7 @@ os._exit(0)""", ranks=2, check=False)
 
 def test_an_append_after_a_kill_keeps_its_ranks_in_step(site):
     assert steps_after_kills(site, "killed", 3) == [[number] * 2 for number in range(6)]
-    site.pool.run("close", "killed", "--run", "case.3")
+    assert [run.closed() for run in tidepool.results(site.pool.store).runs("killed")] == [True, True, False]
     again = site.run(TIDEPOOL, "run", "--", site.adios2 / "bin/mpiexec", "-n", 2, site.adios2 / "bin/python",
                      "-c", """import adios2, numpy as np
 from mpi4py import MPI
@@ -285,7 +302,7 @@ with adios2.Stream(adios.declare_io("output"), "{name}.bp", "{mode}", world) as 
     for number in 0, 1:
         file.begin_step()
         file.write("n", np.array([{10 * job} + number]), [world.size], [world.rank], [1])
-        file.end_step()""", ranks=ranks, check=job < len(jobs) - 1)
+        file.end_step()""", ranks=ranks)
     timeline = tidepool.results(site.pool.store).timeline(name)
     return [timeline[number]["n"][0] for number in timeline.steps()]
 
@@ -295,18 +312,17 @@ def test_a_job_of_one_rank_passes_over_a_superseded_run(site):
     assert timeline_after(site, "superseded", jobs) == [0, 1, 10, 11, 20, 21]
 
 
-@open_bug("it joins the newest run if that is open")
 @pytest.mark.parametrize("name, jobs, values", [
     ("rewound", [(1, "w", {"Finish": "false"}), (1, "a", {"AppendAfterSteps": 1})], [0, 10, 11]),
-    ("rewritten", [(1, "w", {"Finish": "false"}), (1, "w", {})], [10, 11])])
+    ("rewritten", [(1, "w", {"Finish": "false"}), (1, "w", {})], [10, 11]),
+    ("begun-anew", [(2, "w", {}), (2, "a", {"Finish": "false"}), (2, "w", {})], [20, 21])])
 def test_a_job_passes_over_an_open_run_that_cannot_take_its_steps(site, name, jobs, values):
-    expect(timeline_after(site, name, jobs) == values, "it has joined the killed run")
+    assert timeline_after(site, name, jobs) == values
 
 
-@open_bug("only a run with steps is checked")
 @pytest.mark.parametrize("name, killed, mode, values", [("stale", {}, "a", [1, 2]),
                                                         ("stale-anew", {"adios2_mode": "Write"}, "w", [2])])
-def test_and_one_that_was_killed_before_its_first_step(site, name, killed, mode, values):
+def test_a_job_passes_over_a_run_that_was_killed_before_its_first_step(site, name, killed, mode, values):
     with tidepool.connect(site.pool.file) as pool:
         pool.open(name, "case", writer=0, writers=1, attributes=killed)
     site.use_pool(Run="case.2")
@@ -314,28 +330,76 @@ def test_and_one_that_was_killed_before_its_first_step(site, name, killed, mode,
     site.use_pool(Run="case")
     site.python(WRITE + f"write('{name}.bp', '{mode}', 2)")
     timeline = tidepool.results(site.pool.store).timeline(name)
-    expect([timeline[number]["n"][...] for number in timeline.steps()] == values, "its step is superseded")
+    assert [timeline[number]["n"][...] for number in timeline.steps()] == values
 
 
-@open_bug("a run that was left open on purpose looks the same")
-def test_also_if_its_runs_are_left_open(site):
+def test_an_append_after_a_kill_keeps_its_ranks_in_step_if_runs_are_left_open(site):
     steps = steps_after_kills(site, "left", 2, Finish="false")
-    expect(steps == [[number] * 2 for number in range(4)], f"the steps are {steps}")
+    assert steps == [[number] * 2 for number in range(4)]
 
 
-def test_other_ranks_of_a_program_go_on_with_the_run_that_it_has_left_open(site):
-    site.use_pool(Run="case", Finish="false")
+@pytest.mark.parametrize("finishes", [False, True])
+def test_other_ranks_of_a_program_append_in_their_turn(site, finishes):
+    site.use_pool(Name=f"pairs-{finishes}", Run="case", Finish=finishes)
     site.python("""
 from mpi4py import MPI
 world = MPI.COMM_WORLD
-for number, partner in enumerate([1, 2]):
+for number, partner in enumerate([1, 2, 1, 1]):
     pair = world.Split(world.rank in (0, partner))
     if world.rank in (0, partner):
         adios = adios2.Adios("adios2.xml", pair)
         with adios2.Stream(adios.declare_io("output"), "pairs.bp", "a", pair) as file:
             file.write("n", np.array([number]), [2], [pair.rank], [1])
     world.Barrier()""", ranks=3)
-    assert [values.tolist() for values in values_in(site, "pairs", 1)] == [[0, 0], [1, 1]]
+    assert [values.tolist() for values in values_in(site, f"pairs-{finishes}", 3)] == [[n, n] for n in range(4)]
+
+
+@pytest.mark.parametrize("finishes", [False, True])
+def test_one_rank_s_append_follows_the_steps_that_another_has_yet_to_end(site, finishes):
+    site.use_pool(Name=f"lagging-{finishes}", Finish=finishes)
+    site.python("""
+import time
+from mpi4py import MPI
+world = MPI.COMM_WORLD
+def write(ranks, mode, *numbers):
+    adios = adios2.Adios("adios2.xml", ranks)
+    with adios2.Stream(adios.declare_io("output"), "f", mode, ranks) as file:
+        for number in numbers:
+            time.sleep(2 * ranks.rank * (number == 1))
+            file.begin_step()
+            file.write("n", np.array([number]), [ranks.size], [ranks.rank], [1])
+            file.end_step()
+write(world, "w", 0, 1)
+if world.rank == 0:
+    write(MPI.COMM_SELF, "a", 2)""", ranks=2)
+    assert [values.tolist() for values in values_in(site, f"lagging-{finishes}", 2)] == [[0, 0], [1, 1], [2]]
+
+
+@pytest.mark.parametrize("launcher, options", [([], []), (["-n", 2], []), (["-n", 2], ["--share"])],
+                         ids=["plain", "launches", "shared"])
+def test_the_programs_of_one_job_append_in_their_turn(site, request, launcher, options):
+    name = request.node.callspec.id
+    site.use_pool(Name=name)
+    (site.dir / "solver.py").write_text("""import sys, adios2, numpy as np
+from mpi4py import MPI
+world = MPI.COMM_WORLD
+adios = adios2.Adios("adios2.xml", world)
+with adios2.Stream(adios.declare_io("output"), "f", "a", world) as file:
+    file.write("n", np.array([int(sys.argv[1])]), [world.size], [world.rank], [1])""")
+    command = [*[site.adios2 / "bin/mpiexec"] * bool(launcher), *launcher, site.adios2 / "bin/python", "solver.py"]
+    done = site.run(TIDEPOOL, "run", *options, "--", "sh", "-ec", '"$@" 0; "$@" 1', "sh", *command)
+    assert "tidepool" not in done.stderr
+    assert [set(values) for values in values_in(site, name, 1)] == [{0}, {1}]
+
+
+def test_a_reader_finds_a_run_by_the_name_that_its_writer_gave(site):
+    for run, value in ("case", 1), ("case", 2), ("case.2", 3):
+        site.use_pool(Run=run)
+        site.python(WRITE + f"write('named.bp', 'w', {value})")
+    site.use_pool(Run="case")
+    assert site.python("""
+with adios2.Stream(io, "named.bp", "r") as file:
+    print(*(file.read("n") for _ in file.steps()))""").stdout == "2\n"
 
 
 def test_a_program_may_change_its_folder_respell_its_file_and_fork(site):
@@ -378,12 +442,14 @@ with adios2.Stream(io, "counted.bp", "r") as file:
     print(file.num_steps(), *(file.current_step() for _ in file.steps()))""").stdout == "4 2 3\n"
 
 
-@open_bug("a file that is written begins at step 0, whatever its name")
 def test_a_restart_with_a_file_for_each_step_keeps_the_earlier_files(site):
     site.use_pool(Name="files", Finish="false")
-    for number in 0, 1:
-        site.python(WRITE + f"write('out{number}.bp', 'w', {number})")
-    expect(values_in(site, "files", 0) == [0, 1], "the first file is superseded")
+    results = tidepool.results(site.pool.store)
+    for job, (files, values) in enumerate([([0, 1], [0, 1]), ([2, 3], [0, 1, 12, 13]), ([1, 2], [0, 21, 22]),
+                                           ([0], [30])]):
+        site.python(WRITE + "".join(f"write('out{file}.bp', 'w', {10 * job + file})\n" for file in files))
+        assert values_in(site, "files", files[-1]) == values
+        assert len(results.runs("files")) == job + 1
 
 
 def test_a_disputed_attribute_does_not_keep_its_earlier_value(site):
@@ -419,3 +485,30 @@ with adios2.Stream(io, "f", "r") as file:
                        check=True, capture_output=True)""", check=skips)
     assert done.stdout.split() == (["0", "2"] if skips else ["0"])
     assert skips or "step 1 has expired or been deleted" in done.stderr
+
+
+def test_jobs_that_are_killed_at_any_time_and_append_again_mix_no_step(site):
+    """Each rank puts its job's number and its own count of steps, and dies at a time of its own."""
+    choice = random.Random(1)
+    for job in range(6):
+        site.use_pool(Run="case", Finish=job % 2 == 0)
+        site.python(f"""
+import os, threading, time
+from mpi4py import MPI
+world = MPI.COMM_WORLD
+adios = adios2.Adios("adios2.xml", world)
+file = adios2.Stream(adios.declare_io("output"), "cut-short.bp", "a", world)
+file.current_step()
+threading.Timer({[choice.uniform(0, 0.3) for _ in range(2)]}[world.rank], os.kill, [os.getpid(), 9]).start()
+for count in range(10**6):
+    file.begin_step()
+    file.write("n", np.array([[{job}, count]]), [2, 2], [world.rank, 0], [1, 2])
+    file.end_step()
+    time.sleep({[choice.uniform(0, 0.02) for _ in range(2)]}[world.rank])""", ranks=2, check=False)
+    site.pool.run("close", "cut-short")
+    results = tidepool.results(site.pool.store)
+    timeline = results.timeline("cut-short")
+    steps = [timeline[number]["n"][...].tolist() for number in timeline]
+    assert steps and all(first == second for first, second in steps)
+    assert timeline.steps() == [number for run in results.runs("cut-short") for number in run]
+    assert timeline.steps() == list(range(len(steps)))

@@ -3,25 +3,31 @@
 
 #include <tidepool/tidepool.h>
 
+// What tidepool_engine_open() adds to a name: a dash and 24 hexadecimal digits.
+constexpr size_t kEngineSuffixBytes = 25;
+
 extern "C" {
 
-// The run that tidepool_open() would choose. The text lasts until the thread's next such call.
-TIDEPOOL_API tidepool_status tidepool_engine_default_run(tidepool_pool* pool, const char* name,
-                                                         const char** run);
+// Opens a run that no other opening has. Its name begins with the declaration's `run`, or the default one.
+// `opening` is the same in all its writers, and differs from that of their launch's other openings.
+TIDEPOOL_API tidepool_status tidepool_engine_open(tidepool_pool* pool,
+                                                  const tidepool_declaration* declaration, uint64_t opening,
+                                                  tidepool_sim** sim);
 
-// The newest run that has a complete step, or an empty text. It lasts likewise.
-TIDEPOOL_API tidepool_status tidepool_engine_last_run(tidepool_pool* pool, const char* name,
-                                                      const char** run);
+// The number after the steps of the runs before this one. It closes those first, so every writer finds the
+// same.
+TIDEPOOL_API tidepool_status tidepool_engine_follow(tidepool_sim* sim, int64_t* number);
 
-// Whether the run was finished before it was opened.
-TIDEPOOL_API bool tidepool_engine_was_finished(const tidepool_sim* sim);
+// The first of those steps in which the field's attribute has this text. With none, it follows them as above,
+// unless their last step has no such attribute at all: the number is then 0.
+TIDEPOOL_API tidepool_status tidepool_engine_find_step(tidepool_sim* sim, const char* field,
+                                                       const char* attribute, const char* text,
+                                                       int64_t* number);
 
-// TIDEPOOL_CLOSED if an earlier job has left the run open, and a later run has steps. It is then given up.
-TIDEPOOL_API tidepool_status tidepool_engine_leave_if_superseded(tidepool_sim* sim);
+// Whether the run takes further steps. It asks only the run's ledger, for as long as that takes.
+TIDEPOOL_API tidepool_status tidepool_engine_is_open(tidepool_sim* sim, bool* is_open);
 
-// As tidepool_step_after_saved(), of the runs that are newer than `run`. TIDEPOOL_NOT_FOUND if they have no
-// step, and TIDEPOOL_TIMEOUT if the pool has not listed them within `seconds`. Zero means `open_timeout`.
-// It waits for the steps of `run` too, unless that is the run of `sim`.
-TIDEPOOL_API tidepool_status tidepool_engine_step_after(tidepool_sim* sim, const char* run, double seconds,
-                                                        int64_t* number);
+// Whether a later run has published a step, or may yet. False if the store does not tell within `seconds`.
+TIDEPOOL_API tidepool_status tidepool_engine_is_superseded(tidepool_sim* sim, double seconds,
+                                                           bool* is_superseded);
 }

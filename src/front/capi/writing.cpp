@@ -18,22 +18,22 @@ namespace {
   watch_main_thread();
 }
 
-Result<Writer::Seated> open_run(Writer& writer, const tidepool_declaration* given) {
-  Result<Declaration> declaration = convert(given);
-  if (!declaration) return fail(declaration.error());
-  return choose_run(given->run, {})
-      .and_then([&](Launch launch) {
-        // A launch that does not give its size has a rank for each writer.
-        if (launch.seat && launch.ranks == 0 && launch.rank == given->writer)
-          launch.seat->count = declaration->writers;
-        return writer.open(std::move(*declaration), std::move(launch));
-      })
+}  // namespace
+
+Result<tidepool_sim*> open_run(tidepool_pool& pool, Declaration declaration, int64_t writer, Launch launch) {
+  // A launch that does not give its size has a rank for each writer.
+  if (launch.seat && launch.ranks == 0 && launch.rank == writer) launch.seat->count = declaration.writers;
+  return pool.writer.open(std::move(declaration), std::move(launch))
       .and_then([&](Writer::Run* run) {
-        return run->declaration.writers == 0 ? Writer::Seated{run} : writer.take_seat(*run, given->writer);
+        return run->declaration.writers == 0 ? Writer::Seated{run} : pool.writer.take_seat(*run, writer);
+      })
+      .map([&](Writer::Seated seat) {
+        const std::lock_guard lock(pool.sims_mutex);
+        const tidepool_sim opened{pool, *seat.run, seat.steps};
+        return &pool.sims.try_emplace({seat.run, seat.steps}, opened).first->second;
       });
 }
 
-}  // namespace
 }  // namespace tp::capi
 
 using tp::Result;
@@ -62,13 +62,15 @@ tidepool_status tidepool_connect(const char* path, const tidepool_options* optio
 tidepool_status tidepool_open(tidepool_pool* pool, const tidepool_declaration* declaration,
                               tidepool_sim** sim) {
   if (sim != nullptr) *sim = nullptr;
-  return with_writer(pool, [&](Writer& writer) -> Result<> {
+  return with_writer(pool, [&](Writer& /*writer*/) -> Result<> {
     if (sim == nullptr) return null_argument("sim");
-    return open_run(writer, declaration).map([&](Writer::Seated seat) {
-      const std::lock_guard lock(pool->sims_mutex);
-      const tidepool_sim opened{*pool, *seat.run, seat.steps};
-      *sim = &pool->sims.try_emplace({seat.run, seat.steps}, opened).first->second;
-    });
+    return convert(declaration)
+        .and_then([&](tp::Declaration&& converted) {
+          return tp::choose_run(declaration->run, {}).and_then([&](tp::Launch&& launch) {
+            return open_run(*pool, std::move(converted), declaration->writer, std::move(launch));
+          });
+        })
+        .map([&](tidepool_sim* opened) { *sim = opened; });
   });
 }
 

@@ -34,3 +34,10 @@ struct tidepool_pool {
   std::mutex sims_mutex;
   std::map<std::pair<const tp::Writer::Run*, const tp::SeatSteps*>, tidepool_sim> sims;
 };
+
+namespace tp::capi {
+
+// `launch` names the run. `writer` is for one of whole steps.
+Result<tidepool_sim*> open_run(tidepool_pool& pool, Declaration declaration, int64_t writer, Launch launch);
+
+}  // namespace tp::capi

@@ -3,10 +3,11 @@
 
 #include <thread>
 
+#include "common/base/digest.hpp"
+#include "common/protocol/admin.hpp"
 #include "front/capi/calls.hpp"
 #include "front/capi/engine_calls.hpp"
 #include "front/capi/writing.hpp"
-#include "rank/writer/waiting.hpp"
 
 namespace tp::capi {
 namespace {
@@ -25,109 +26,176 @@ Result<> check_caught_up(Writer& writer, const RunEnd& run) {
   });
 }
 
-Result<std::vector<RunEnd>> list_ends(Writer& writer, const ListRunEnds& request, Duration timeout) {
-  for (const Instant deadline = now() + timeout;; std::this_thread::sleep_for(kEndLookPeriod)) {
-    Result<std::vector<RunEnd>> ends = writer.list_ends(request, deadline - now());
-    if (ends || ends.error().permanent()) return ends;
+// Until it is answered, or the connection's time for opening is up. `what` follows "cannot".
+template <class Request>
+Result<typename Request::Reply> ask(Writer& writer, const RunId& about, const Request& request,
+                                    const std::string& what) {
+  for (const Instant deadline = now() + writer.open_timeout();; std::this_thread::sleep_for(kEndLookPeriod)) {
+    Result<typename Request::Reply> reply = writer.ask(about, request, deadline - now());
+    if (reply || reply.error().permanent()) return reply;
     if (now() + kEndLookPeriod >= deadline)
-      return fail(Code::kUnavailable, "cannot list the runs of {}: {}", request.name, ends.error().message);
+      return fail(Code::kUnavailable, "cannot {}: {}", what, reply.error().message);
   }
 }
 
-// `ends` is a first answer to the request. Empty if the newer runs have no step.
-Result<std::optional<int64_t>> find_next_step(Writer& writer, const ListRunEnds& request,
-                                              std::vector<RunEnd> ends) {
-  for (Instant headway = now(); std::ranges::any_of(ends, &RunEnd::is_open);) {
+Result<std::vector<RunEnd>> list_ends(Writer& writer, const ListRunEnds& request) {
+  return ask(writer, {request.name, request.before}, request, "list the runs of " + request.name);
+}
+
+// A part of the name of each run that several ranks of the launch open through the engine.
+std::string mark_of(uint64_t key) { return fmt::format("{:012x}", mix(key, 1) >> 16U); }
+
+// In BP5, Close waits for all the ranks of a file. Here some may still be writing a file that this one has
+// closed. They live, so their steps will come, and no later step may be published before those.
+Result<> await_peers(Writer& writer, const RunEnd& run) {
+  const Result<uint64_t> key = launch_key({});
+  if (!key || !run.is_open || run.id.run.find(mark_of(*key)) == std::string::npos) return {};
+  for (;; std::this_thread::sleep_for(kEndLookPeriod)) {
+    const Result<RunProgress> progress = writer.progress_of({.id = run.id});
+    if (progress ? !progress->has_gap() : progress.error().permanent())
+      return progress.map([](const RunProgress& /*whole*/) {});
+  }
+}
+
+// The ends, once the runs have published their complete steps.
+Result<std::vector<RunEnd>> settled_ends(Writer& writer, const ListRunEnds& request) {
+  Result<std::vector<RunEnd>> ends = list_ends(writer, request);
+  for (Instant headway = now(); ends && std::ranges::any_of(*ends, &RunEnd::is_open);) {
     Result<> caught_up;
-    for (const RunEnd& run : ends)
+    for (const RunEnd& run : *ends)
       caught_up = caught_up.and_then([&] { return check_caught_up(writer, run); });
     if (!caught_up && (caught_up.error().permanent() || now() - headway >= writer.open_timeout()))
       return fail(caught_up.error().permanent() ? caught_up.error()
                                                 : Error{Code::kUnavailable, caught_up.error().message});
     if (!caught_up) std::this_thread::sleep_for(kEndLookPeriod);
-    const Result<std::vector<RunEnd>> again = list_ends(writer, request, writer.open_timeout());
-    if (!again) return fail(again.error());
-    if (std::exchange(ends, *again) != *again) headway = now();
+    const std::vector<RunEnd> former = *std::exchange(ends, list_ends(writer, request));
+    if (ends && *ends != former) headway = now();
     if (caught_up) break;
   }
+  return ends;
+}
+
+Result<int64_t> step_after(const std::vector<RunEnd>& ends) {
   const std::optional<int64_t> last = ends.empty() ? std::nullopt : ends.back().last;
-  if (!last || ends.back().id.run == request.after) return std::nullopt;
-  if (*last == INT64_MAX)
+  if (last == INT64_MAX)
     return fail(Code::kInvalid, "no step can follow the last of {}", to_string(ends.back().id));
-  return *last + 1;
+  return last ? *last + 1 : 0;
+}
+
+Result<std::vector<RunEnd>> settle_predecessors(Writer& writer, const RunId& own) {
+  const ListRunEnds request{own.name, own.run};
+  Result<std::vector<RunEnd>> ends = list_ends(writer, request);
+  if (!ends || std::ranges::none_of(*ends, &RunEnd::is_open)) return ends;
+  for (const RunEnd& run : *ends) {
+    if (const Result<> whole = await_peers(writer, run); !whole) return fail(whole.error());
+  }
+  return settled_ends(writer, request);
+}
+
+// While a run is open, a late block could complete one more step between two writers' looks.
+Result<int64_t> follow(Writer& writer, const RunId& own, const std::vector<RunEnd>& settled) {
+  if (std::ranges::all_of(settled, &RunEnd::is_closed)) return step_after(settled);
+  for (const RunEnd& run : settled) {
+    if (run.is_closed) continue;
+    const Result<NoReply> closed = ask(writer, run.id, CloseRun{run.id}, "close " + to_string(run.id));
+    if (!closed) return fail(closed.error());
+  }
+  return list_ends(writer, {own.name, own.run}).and_then(step_after);
+}
+
+Result<Launch> launch_of_opening(const tidepool_declaration& given, uint64_t opening) {
+  Result<Launch> launch = choose_run(given.run, {});
+  // Plain processes may share a launch's key.
+  const Result<uint64_t> key = given.writers > 1 ? launch_key({}) : Surroundings().process;
+  if (!launch || !key) return launch ? fail(key.error()) : launch;
+  // Readers may leave out all from the dash on, which a launch's own name may have already.
+  const char separator = launch->has_own_run && launch->run.find('-') != std::string::npos ? '.' : '-';
+  launch->run =
+      with_suffix(launch->run, fmt::format("{}{}{:012x}", separator, mark_of(*key), opening >> 16U));
+  launch->is_logged = false;
+  if (launch->ranks != given.writers) launch->seat.reset();
+  return launch;
 }
 
 }  // namespace
 }  // namespace tp::capi
 
 tidepool_status tidepool_step_after_saved(tidepool_sim* sim, int64_t* number) {
-  return tp::capi::with_writer(
-      sim == nullptr ? nullptr : &sim->pool, [&](tp::Writer& writer) -> tp::Result<> {
-        if (number == nullptr) return tp::capi::null_argument("number");
-        const tp::ListRunEnds request{sim->run.declaration.id.name};
-        return tp::capi::list_ends(writer, request, writer.open_timeout())
-            .and_then([&](const auto& ends) { return tp::capi::find_next_step(writer, request, ends); })
-            .map([&](std::optional<int64_t> next) { *number = next.value_or(0); });
-      });
+  return tp::capi::with_writer(sim == nullptr ? nullptr : &sim->pool,
+                               [&](tp::Writer& writer) -> tp::Result<> {
+                                 if (number == nullptr) return tp::capi::null_argument("number");
+                                 return tp::capi::settled_ends(writer, {sim->run.declaration.id.name})
+                                     .and_then(tp::capi::step_after)
+                                     .map([&](int64_t next) { *number = next; });
+                               });
 }
 
-tidepool_status tidepool_engine_step_after(tidepool_sim* sim, const char* run, double seconds,
-                                           int64_t* number) {
-  return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) -> tp::Result<> {
-    const tp::ListRunEnds request{sim->run.declaration.id.name, run};
-    const auto ends = tp::capi::list_ends(
-        writer, request, seconds > 0 ? tp::capi::timeout_of(seconds) : writer.open_timeout());
-    if (!ends)
-      return tp::fail(ends.error().permanent() ? ends.error()
-                                               : tp::Error{tp::Code::kTimeout, ends.error().message});
-    std::vector<tp::RunEnd> awaited = *ends;
-    std::erase_if(awaited, [&](const tp::RunEnd& end) {
-      return end.id == sim->run.declaration.id && end.id.run == run;
-    });
-    return tp::capi::find_next_step(writer, request, awaited)
-        .and_then([&](std::optional<int64_t> next) -> tp::Result<> {
-          if (!next) return tp::fail(tp::Code::kNotFound, "no later run has a step");
-          *number = *next;
-          return {};
-        });
-  });
-}
-
-tidepool_status tidepool_engine_leave_if_superseded(tidepool_sim* sim) {
-  return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) -> tp::Result<> {
-    if (!writer.has_ended_steps(sim->run)) return {};
-    const tp::RunId& id = sim->run.declaration.id;
-    const auto ends = tp::capi::list_ends(writer, {id.name, id.run}, writer.open_timeout());
-    if (!ends) return tp::fail(ends.error());
-    if (ends->empty() || ends->back().id.run == id.run) return {};
-    writer.disown(sim->run);
-    return tp::fail(tp::Code::kClosed, "a later run has superseded {}", to_string(id));
-  });
-}
-
-tidepool_status tidepool_engine_last_run(tidepool_pool* pool, const char* name, const char** run) {
+tidepool_status tidepool_engine_open(tidepool_pool* pool, const tidepool_declaration* declaration,
+                                     uint64_t opening, tidepool_sim** sim) {
   return tp::capi::with_writer(pool, [&](tp::Writer& writer) {
-    const tp::ListRunEnds request{.name = name, .may_be_new = true};
-    const auto list = [&] { return tp::capi::list_ends(writer, request, writer.open_timeout()); };
-    return list()
-        .and_then([&](const auto& ends) { return tp::capi::find_next_step(writer, request, ends); })
-        .and_then([&](std::optional<int64_t> /*once_published*/) { return list(); })
-        .map([&](const std::vector<tp::RunEnd>& ends) {
-          thread_local std::string kept;
-          kept = !ends.empty() && ends.back().last ? ends.back().id.run : "";
-          *run = kept.c_str();
+    return tp::capi::launch_of_opening(*declaration, opening)
+        .and_then([&](tp::Launch&& launch) {
+          return tp::capi::convert(declaration).and_then([&](tp::Declaration&& converted) {
+            return tp::capi::open_run(*pool, std::move(converted), declaration->writer, std::move(launch));
+          });
+        })
+        .and_then([&](tidepool_sim* opened) -> tp::Result<> {
+          *sim = opened;
+          if (!opened->run.was_finished && !writer.has_ended_steps(opened->run)) return {};
+          return tp::fail(
+              tp::Code::kConflict,
+              "another program of this launch has written {}: give each a `tidepool run` of its own",
+              to_string(opened->run.declaration.id));
         });
   });
 }
 
-tidepool_status tidepool_engine_default_run(tidepool_pool* pool, const char* /*name*/, const char** run) {
-  return tp::capi::with_writer(pool, [&](tp::Writer& /*writer*/) {
-    return tp::choose_run(nullptr, {}).map([&](tp::Launch chosen) {
-      thread_local std::string kept;
-      kept = std::move(chosen.run);
-      *run = kept.c_str();
-    });
+tidepool_status tidepool_engine_follow(tidepool_sim* sim, int64_t* number) {
+  return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) {
+    const tp::RunId& own = sim->run.declaration.id;
+    return tp::capi::settle_predecessors(writer, own)
+        .and_then([&](const auto& settled) { return tp::capi::follow(writer, own, settled); })
+        .map([&](int64_t next) { *number = next; });
   });
 }
 
-bool tidepool_engine_was_finished(const tidepool_sim* sim) { return sim->run.was_finished; }
+tidepool_status tidepool_engine_find_step(tidepool_sim* sim, const char* field, const char* attribute,
+                                          const char* text, int64_t* number) {
+  return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) -> tp::Result<> {
+    const tp::RunId& own = sim->run.declaration.id;
+    const tp::Result<std::vector<tp::RunEnd>> settled = tp::capi::settle_predecessors(writer, own);
+    if (!settled) return tp::fail(settled.error());
+    const tp::FindMarkedStep request{own.name, own.run, field, attribute, text};
+    return tp::capi::ask(writer, own, request, "search the steps of " + own.name)
+        .and_then([&](const tp::FindMarkedStep::Reply& found) -> tp::Result<int64_t> {
+          if (found.number || !found.is_last_marked) return found.number.value_or(0);
+          return tp::capi::follow(writer, own, *settled);
+        })
+        .map([&](int64_t first) { *number = first; });
+  });
+}
+
+tidepool_status tidepool_engine_is_open(tidepool_sim* sim, bool* is_open) {
+  using State = tp::RunProgress::State;
+  return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) {
+    for (;; std::this_thread::sleep_for(tp::capi::kEndLookPeriod)) {
+      const tp::Result<tp::RunProgress> progress = writer.progress_of(sim->run.declaration);
+      if (!progress && !progress.error().permanent()) continue;
+      return progress.map([&](const tp::RunProgress& run) {
+        *is_open = (run.state == State::kOpen || run.state == State::kAsleep) && !run.last && !run.is_closing;
+      });
+    }
+  });
+}
+
+tidepool_status tidepool_engine_is_superseded(tidepool_sim* sim, double seconds, bool* is_superseded) {
+  return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) -> tp::Result<> {
+    const tp::RunId& own = sim->run.declaration.id;
+    const auto ends = writer.ask(own, tp::ListRunEnds{own.name}, tp::capi::timeout_of(seconds));
+    if (!ends && ends.error().permanent()) return tp::fail(ends.error());
+    const auto is_later = [&](const tp::RunEnd& run) { return run.last || !run.is_closed; };
+    const auto is_own = [&](const tp::RunEnd& run) { return run.id.run == own.run; };
+    *is_superseded = ends && std::any_of(ends->begin(), std::ranges::find_if(*ends, is_own), is_later);
+    return {};
+  });
+}

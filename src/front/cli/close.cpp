@@ -4,6 +4,7 @@
 #include "front/cli/pool_options.hpp"
 #include "operator/admin/admin_client.hpp"
 #include "operator/admin/services.hpp"
+#include "results/reader/reader.hpp"
 
 namespace tp::cli::close_command {
 namespace {
@@ -15,7 +16,8 @@ struct Options {
 };
 
 // Never guesses between open runs: one of them is usually a restarted job that is still sending.
-Result<RunId> choose_run(AdminClient& client, const std::string& name) {
+// With `stem`, only the runs count whose names are that and a key.
+Result<RunId> choose_run(AdminClient& client, const std::string& name, const std::string& stem = {}) {
   Result<PoolStatus> status = client.pool_status();
   if (!status) return fail(status.error());
   const Result<LeftRuns> unlisted = client.add_left_runs(status->runs, name);
@@ -27,7 +29,8 @@ Result<RunId> choose_run(AdminClient& client, const std::string& name) {
   std::vector<std::string> open;
   std::vector<std::string> closed;
   for (const RunSummary& run : status->runs) {
-    if (run.id.name == name) (run.closed ? closed : open).push_back(run.id.run);
+    if (run.id.name == name && (stem.empty() || is_with_key(run.id.run, stem)))
+      (run.closed ? closed : open).push_back(run.id.run);
   }
   // The pool may still have a run whose folder has gone, beside the next of its name.
   open.erase(std::ranges::unique(open).begin(), open.end());
@@ -42,11 +45,17 @@ Result<RunId> choose_run(AdminClient& client, const std::string& name) {
 
 Result<> close_run(const PoolFile& pool, const Options& options) {
   AdminClient client(pool);
-  const Result<RunId> run =
+  Result<RunId> run =
       options.run.empty() ? choose_run(client, options.name) : RunId{options.name, options.run};
   if (!run) return fail(run.error());
   const local::Progress progress = local::throttled(show_progress);
-  Result<> closed = client.close_run(*run, [&] { progress("closing " + to_string(*run)); });
+  const auto close = [&] { return client.close_run(*run, [&] { progress("closing " + to_string(*run)); }); };
+  Result<> closed = close();
+  if (!closed && closed.error().code == Code::kNotFound && !options.run.empty()) {
+    run = choose_run(client, options.name, options.run);
+    if (!run && run.error().code == Code::kInvalid) return fail(run.error());
+    if (run) closed = close();
+  }
   if (!closed) return closed;
   fmt::print("Closed {}.\n", to_string(*run));
   if (const Result<RunStatus> left = client.run_statuses({*run}).front(); left && left->open_step_count > 0) {

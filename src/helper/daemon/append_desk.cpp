@@ -12,48 +12,108 @@ Result<RunEnd> end_of(const Run& run) {
   const Result<bool> deleted = run.deleted();
   if (!deleted) return fail(deleted.error());
   const Result<bool> counts = *deleted ? has_file(run.store(), layout::supersedes(run.id())) : true;
-  if (counts != true) return counts.map([&](bool /*counts*/) { return RunEnd{run.id()}; });
-  const Result<bool> is_open =
-      *deleted ? false : run.state().map([](RunState state) { return state == RunState::kOpen; });
-  if (!is_open) return fail(is_open.error());
-  return run.last_published().map([&](auto last) { return RunEnd{run.id(), *is_open, last}; });
+  if (counts != true)
+    return counts.map([&](bool /*counts*/) { return RunEnd{.id = run.id(), .is_closed = true}; });
+  const Result<RunState> state = *deleted ? RunState::kClosed : run.state();
+  if (!state) return fail(state.error());
+  return run.last_published().map([&](auto last) {
+    return RunEnd{run.id(), *state == RunState::kOpen, is_closed(*state), last};
+  });
 }
 
-Result<std::vector<RunEnd>> list_ends(Store& store, const ListRunEnds& request, const Principal& who) {
-  const Result<std::string> owner = owner_if_permitted(store, request.name, who);
-  if (!owner && owner.error().code == Code::kNotFound && request.may_be_new) return {};
-  if (!owner) return fail(owner.error());
+Error no_such_run(const auto& request) {
+  return {Code::kNotFound, fmt::format("the store has no run '{}' of '{}'", request.before, request.name)};
+}
+
+Result<std::vector<RunEnd>> look(Store& store, const ListRunEnds& request) {
   Result<std::vector<RunInfo>> runs = list_runs(store, request.name);
   if (!runs) return fail(runs.error());
+  const auto own =
+      std::ranges::find(*runs, request.before, [](const RunInfo& run) { return run.declaration.id.run; });
+  if (own == runs->end() && !request.before.empty()) return fail(no_such_run(request));
+  runs->erase(own, runs->end());
   std::vector<RunEnd> ends;
   for (; !runs->empty() && (ends.empty() || !ends.back().last); runs->pop_back()) {
-    const Run run(borrow_store(store), std::move(runs->back()));
-    const Result<RunEnd> end = end_of(run);
+    const Result<RunEnd> end = end_of(borrow_run(store, std::move(runs->back())));
     if (!end) return fail(end.error());
     ends.push_back(*end);
-    if (run.id().run == request.after) break;
   }
   return ends;
+}
+
+// Nothing if the step has no such attribute.
+Result<std::optional<std::string>> mark_of(const Step& step, const FindMarkedStep& request) {
+  return step.with_attributes().map([&](const Step& whole) -> std::optional<std::string> {
+    const Result<uint32_t> field = whole.declaration().field_named(request.field);
+    if (!field) return std::nullopt;
+    const Attributes& attributes = whole.declaration().fields[*field].attributes;
+    const auto mark = attributes.find(request.attribute);
+    return mark == attributes.end() ? std::nullopt : std::optional(mark->second.text);
+  });
+}
+
+Result<FindMarkedStep::Reply> look(Store& store, const FindMarkedStep& request) {
+  constexpr size_t kStepsInALook = 256;
+  Result<std::vector<PastRun>> history = Reader(borrow_store(store)).history(request.name);
+  if (!history) return fail(history.error());
+  const auto own =
+      std::ranges::find(*history, request.before, [](const PastRun& past) { return past.run.id().run; });
+  if (own == history->end()) return fail(no_such_run(request));
+  const Result<std::vector<TimelinePart>> parts = tenures_in({history->begin(), own}).and_then(parts_of);
+  if (!parts) return fail(parts.error());
+  FindMarkedStep::Reply reply;
+  for (const TimelinePart& part : *parts) {
+    for (std::span<const int64_t> left = part.steps; !left.empty();) {
+      std::vector<std::optional<std::string>> marks(std::min(left.size(), kStepsInALook));
+      const Result<> read =
+          part.run.for_each_step(left.first(marks.size()), [&](size_t at, const Step& step) {
+            return mark_of(step, request).map([&](std::optional<std::string>&& mark) {
+              marks[at] = std::move(mark);
+            });
+          });
+      if (!read) return fail(read.error());
+      if (const auto found = std::ranges::find(marks, std::optional(request.text)); found != marks.end())
+        return FindMarkedStep::Reply{left[found - marks.begin()]};
+      reply.is_last_marked = marks.back().has_value();
+      left = left.subspan(marks.size());
+    }
+  }
+  return reply;
+}
+
+template <class Request>
+Result<typename Request::Reply> look_for(Store& store, const Request& request, const Principal& who) {
+  return owner_if_permitted(store, request.name, who).and_then([&](const std::string& /*owner*/) {
+    return look(store, request);
+  });
 }
 
 }  // namespace
 
 AppendDesk::AppendDesk(Node& node) : node_(node) {
-  node_.rpc.serve<ListRunEnds>(Access::kAnyKey, [this](ListRunEnds request, const Caller& caller) {
-    const auto [queue, is_new] = queues_.try_emplace({std::move(request), caller.principal().user});
+  serve(listings_);
+  serve(searches_);
+}
+
+template <class Request>
+void AppendDesk::serve(Queues<Request>& queues) {
+  node_.rpc.serve<Request>(Access::kAnyKey, [this, &queues](Request request, const Caller& caller) {
+    const auto [queue, is_new] = queues.try_emplace({request, caller.principal().user});
     queue->second.push_back(caller);
-    if (is_new) scope_.spawn(serve(queue->first, caller.principal()));
+    if (is_new) scope_.spawn(answer(queues, std::move(request), caller.principal()));
   });
 }
 
-Task<> AppendDesk::serve(Key key, Principal who) {
-  while (!queues_.at(key).empty()) {
-    const std::vector<Caller> callers = std::exchange(queues_.at(key), {});
-    const Result<std::vector<RunEnd>> ends =
-        co_await node_.in_store(Lane::kOwners, list_ends, key.first, who);
-    for (const Caller& caller : callers) caller.reply(ends);
+template <class Request>
+Task<> AppendDesk::answer(Queues<Request>& queues, Request request, Principal who) {
+  const auto queue = queues.find({request, who.user});
+  while (!queue->second.empty()) {
+    const std::vector<Caller> callers = std::exchange(queue->second, {});
+    const Result<typename Request::Reply> reply =
+        co_await node_.in_store(Lane::kOwners, look_for<Request>, request, who);
+    for (const Caller& caller : callers) caller.reply(reply);
   }
-  queues_.erase(key);
+  queues.erase(queue);
 }
 
 }  // namespace tp

@@ -1,4 +1,4 @@
-// Answers ListRunEnds.
+// Answers ListRunEnds and FindMarkedStep.
 #pragma once
 
 #include "common/protocol/run_ends.hpp"
@@ -11,13 +11,18 @@ class AppendDesk {
   explicit AppendDesk(Node& node);
 
  private:
-  using Key = std::pair<ListRunEnds, std::string>;  // With the user.
+  // By request and user. A job's ranks share a look that begins after they have asked.
+  template <class Request>
+  using Queues = std::map<std::pair<Request, std::string>, std::vector<Caller>>;
 
-  Task<> serve(Key key, Principal who);
+  template <class Request>
+  void serve(Queues<Request>& queues);
+  template <class Request>
+  Task<> answer(Queues<Request>& queues, Request request, Principal who);
 
   Node& node_;
-  std::map<Key, std::vector<Caller>>
-      queues_;  // A job's ranks share a look that begins after they have asked.
+  Queues<ListRunEnds> listings_;
+  Queues<FindMarkedStep> searches_;
   Scope scope_;
 };
 

@@ -91,11 +91,6 @@ bool note_opened_run(const OpenedRun& opened, const Surroundings& surroundings) 
   return is_noted || (job && opened.run.run.starts_with(job->name));
 }
 
-void forget_opened_run(const OpenedRun& opened, const Surroundings& surroundings) {
-  const std::filesystem::path notes = surroundings.text(kNotesVariable);
-  if (std::error_code ignored; !notes.empty()) std::filesystem::remove(notes / name_of_note(opened), ignored);
-}
-
 std::vector<OpenedRun> read_opened_runs(const std::filesystem::path& notes) {
   std::vector<OpenedRun> runs;
   std::error_code gone;

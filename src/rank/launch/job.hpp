@@ -44,7 +44,6 @@ struct OpenedRun {
 // For a process that has a judge. It has an effect only where the folder for notes can be seen.
 // False if the judge cannot find the run, by the note or by the job's name.
 bool note_opened_run(const OpenedRun& opened, const Surroundings& surroundings);
-void forget_opened_run(const OpenedRun& opened, const Surroundings& surroundings);
 std::vector<OpenedRun> read_opened_runs(const std::filesystem::path& notes);
 // The same, for a process of the job.
 std::vector<OpenedRun> runs_opened_by_job(const Surroundings& surroundings);

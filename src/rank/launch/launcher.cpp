@@ -119,6 +119,13 @@ class RunChooser {
     return Identity{key, all_know_the_job ? in_batch_job(surroundings_, name) : name};
   }
 
+  [[nodiscard]] Result<uint64_t> own_key() const {
+    return identify().map([this](const Identity& identity) {
+      return is_shared() && launcher_ ? key_of(fmt::format("{:x} {}", identity.key, launcher_->id))
+                                      : identity.key;
+    });
+  }
+
   [[nodiscard]] std::string ended_together() const {
     if (launcher_ && launcher_->ranks != 1 && !launcher_->is_in_doubt) return launcher_->id;
     return in_batch_job(surroundings_, ancestry_.step().value_or(surroundings_.text("SLURM_STEP_ID")));
@@ -151,9 +158,7 @@ Result<Launch> choose_run(const char* given, const Surroundings& surroundings) {
   return RunChooser(surroundings).choose(given);
 }
 
-Result<uint64_t> launch_key(const Surroundings& surroundings) {
-  return RunChooser(surroundings).identify().map([](const auto& identity) { return identity.key; });
-}
+Result<uint64_t> launch_key(const Surroundings& surroundings) { return RunChooser(surroundings).own_key(); }
 
 std::string launch_in_name(std::string_view job, std::string_view run) {
   run.remove_prefix(std::min(job.size(), run.size()));

@@ -24,7 +24,7 @@ struct Launch {
   std::string run;
   uint32_t rank = 0;
   uint32_t ranks = 1;  // 0 if the launcher does not say.
-  uint64_t key = 0;    // As launch_key() gives it, or else 0.
+  uint64_t key = 0;    // That of its default run, or else 0.
 
   bool has_own_run = false;  // The name has the key, so no earlier launch can have used it.
   std::optional<Seat> seat;  // In a default run, which no other launch writes to.
@@ -43,8 +43,8 @@ struct Launch {
 // The launch, with the run that it is to open: the given one, the variable's, or its own.
 Result<Launch> choose_run(const char* given, const Surroundings& surroundings);
 
-// The same in all the ranks of this launch, and in no other. All the launches of a job that shares its run
-// have one. Never 0. The error names the remedy.
+// The same in all the ranks of this launch, and in no other, even if their job shares its run. A job's plain
+// processes have one. Never 0. The error names the remedy.
 Result<uint64_t> launch_key(const Surroundings& surroundings);
 
 // Of a run whose name begins with that of `job`: the part that stands for the launch. Empty for plain

@@ -1,5 +1,6 @@
 #include "rank/writer/connection.hpp"
 
+#include "common/protocol/admin.hpp"
 #include "common/protocol/check.hpp"
 #include "common/protocol/run_ends.hpp"
 #include "rank/writer/thread.hpp"
@@ -55,6 +56,8 @@ void Connection::ask(Declaration run, Request request, Duration timeout, Done<ty
 }
 template void Connection::ask(Declaration, CheckRun, Duration, Done<RunProgress>);
 template void Connection::ask(Declaration, ListRunEnds, Duration, Done<std::vector<RunEnd>>);
+template void Connection::ask(Declaration, FindMarkedStep, Duration, Done<FindMarkedStep::Reply>);
+template void Connection::ask(Declaration, CloseRun, Duration, Done<NoReply>);
 
 void Connection::note_place(Session::RunHandle run, uint32_t seat, const SeatPlace& place) {
   loop_->post([=, this] { session_->note_place(run, seat, place); });

@@ -153,12 +153,6 @@ Result<RunProgress> Writer::progress_of(const Declaration& run) {
   return wait_for_answer<RunProgress>([&](auto done) { connection_.ask(run, question, kAskTime, done); });
 }
 
-Result<std::vector<RunEnd>> Writer::list_ends(const ListRunEnds& request, Duration timeout) {
-  const Declaration about{.id = {request.name, request.after}};
-  return wait_for_answer<std::vector<RunEnd>>(
-      [&](auto done) { connection_.ask(about, request, timeout, done); });
-}
-
 void Writer::reopen(Run& run) {
   connection_.open(run.declaration, 2 * kAskTime, [this, &run](const Result<Connection::OpenRun>& opened) {
     Lock lock(mutex_);

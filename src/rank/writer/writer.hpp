@@ -12,6 +12,7 @@
 #include "rank/writer/room_claims.hpp"
 #include "rank/writer/seat_steps.hpp"
 #include "rank/writer/slabs.hpp"
+#include "rank/writer/waiting.hpp"
 #include "rank/writer/watch.hpp"
 
 namespace tp {
@@ -80,8 +81,6 @@ class Writer {
 
   // `launch` names the run.
   Result<Run*> open(Declaration declaration, Launch launch);
-  // For a run that it has opened and will not write to. The job does not answer for its gaps.
-  void disown(Run& run);
   // Whether any seat that it has taken there has ended a step.
   bool has_ended_steps(const Run& run);
   Result<SendReport> send(Run& run, const UserBlock& block);
@@ -120,7 +119,13 @@ class Writer {
   void say(const LastWord& word);
   // Asks once about any run, without counting as one of its writers.
   Result<RunProgress> progress_of(const Declaration& run);
-  Result<std::vector<RunEnd>> list_ends(const ListRunEnds& request, Duration timeout);
+  // Puts ListRunEnds, FindMarkedStep or CloseRun to any helper.
+  template <class Request>
+  Result<typename Request::Reply> ask(const RunId& about, const Request& request, Duration timeout) {
+    const Declaration run{.id = about};
+    return wait_for_answer<typename Request::Reply>(
+        [&](auto done) { connection_.ask(run, request, timeout, done); });
+  }
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] Duration open_timeout() const { return options_.open_timeout; }

@@ -24,14 +24,6 @@ void Writer::say(const LastWord& word) {
   attend(run, std::move(lock));
 }
 
-void Writer::disown(Run& run) {
-  forget_opened_run({path_, run.declaration.id}, {});
-  const Lock lock(mutex_);
-  run.watch.hang_up();
-  std::ignore = run.take_failure();
-  run.attendance->lock()->is_checked = true;
-}
-
 bool Writer::has_ended_steps(const Run& run) {
   const Lock lock(mutex_);
   return std::ranges::any_of(run.seats, [](const auto& seat) { return seat.second.next() > 0; });
