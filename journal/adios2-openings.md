@@ -21,7 +21,8 @@ A run is declared before its predecessor is closed, or a reader would see the ne
 | Let a job that writes anew close its predecessor too | Jobs of a sweep often use one file name at the same time, and would end each other. The price is [one open bug](bugs/appends-that-differ-from-bp5.md). |
 
 **The members** come from `MPI_Group_translate_ranks`, which is local. The engine has no `mpi.h`, so it finds the calls through the library that implements ADIOS2's communicator. Only the handle of the world differs between MPIs.
-The tests' ADIOS2 is built with MPICH. Open MPI 4 has been run only with a stand-in for that library, and the standard's ABI not at all.
+The tests' ADIOS2 is built with MPICH. Open MPI 4 is run only with a stand-in for that library, and the standard's ABI has not been run.
+The first try crashed under Open MPI: a program that names `MPI_COMM_WORLD` gets its own copy of that object, and the library's is then empty.
 
 **Cost.** An append after a kill waits for a close. The search of rule 4 reads every step's attributes once for each restart. Two jobs can no longer append to one simulation at once.
 

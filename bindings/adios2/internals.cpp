@@ -5,6 +5,7 @@
 
 #include <unordered_map>
 
+#include "common/base/digest.hpp"
 #include "members.hpp"
 #include "types.hpp"
 
@@ -145,7 +146,8 @@ uint64_t members_of(adios2::Engine engine) {
   // The library that implements the communicator is the one that knows this MPI.
   Dl_info library{};
   require_layout(dladdr(*static_cast<void* const*>(communicator.implementation), &library) != 0);
-  return digest_of_members(library.dli_fname, &communicator, communicator.Size());
+  const std::vector<int> ranks = ranks_in_world(library.dli_fname, &communicator, communicator.Size());
+  return checksum(std::as_bytes(std::span(ranks)));
 }
 
 void forward_data_writes(adios2::Engine engine) {

@@ -3,11 +3,10 @@
 #include <dlfcn.h>
 
 #include <bit>
+#include <cstdint>
 #include <memory>
 #include <numeric>
-#include <vector>
 
-#include "common/base/digest.hpp"
 #include "refuse.hpp"
 
 namespace tp::adios {
@@ -27,7 +26,9 @@ class Mpi {
  public:
   explicit Mpi(const char* library) : library_(dlopen(library, RTLD_LAZY | RTLD_NOLOAD), dlclose) {}
 
+  // In the loader's own order: a program that names the world has the only live copy of it.
   [[nodiscard]] void* find(const char* name) const {
+    if (void* const global = dlsym(RTLD_DEFAULT, name)) return global;
     return library_ ? dlsym(library_.get(), name) : nullptr;
   }
 
@@ -58,7 +59,7 @@ class Mpi {
 
 }  // namespace
 
-uint64_t digest_of_members(const char* library, const void* communicator, int size) {
+std::vector<int> ranks_in_world(const char* library, const void* communicator, int size) {
   const Mpi mpi(library);
   const Handle world = mpi.world();
   if (world == 0)
@@ -76,7 +77,7 @@ uint64_t digest_of_members(const char* library, const void* communicator, int si
     refuse("cannot tell which ranks have opened the file: MPI has failed");
   mpi.call("MPI_Group_free", &own);
   mpi.call("MPI_Group_free", &all);
-  return checksum(std::as_bytes(std::span(in_world)));
+  return in_world;
 }
 
 }  // namespace tp::adios

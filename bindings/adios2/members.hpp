@@ -2,11 +2,11 @@
 // the program.
 #pragma once
 
-#include <cstdint>
+#include <vector>
 
 namespace tp::adios {
 
 // `library` is ADIOS2's for MPI, which is loaded, and `communicator` an adios2::helper::Comm of `size` ranks.
-uint64_t digest_of_members(const char* library, const void* communicator, int size);
+std::vector<int> ranks_in_world(const char* library, const void* communicator, int size);
 
 }  // namespace tp::adios

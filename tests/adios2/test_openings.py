@@ -351,7 +351,8 @@ for number, partner in enumerate([1, 2, 1, 1]):
         with adios2.Stream(adios.declare_io("output"), "pairs.bp", "a", pair) as file:
             file.write("n", np.array([number]), [2], [pair.rank], [1])
     world.Barrier()""", ranks=3)
-    assert [values.tolist() for values in values_in(site, f"pairs-{finishes}", 3)] == [[n, n] for n in range(4)]
+    steps = values_in(site, f"pairs-{finishes}", 3)
+    assert [values.tolist() for values in steps] == [[number] * 2 for number in range(4)]
 
 
 @pytest.mark.parametrize("finishes", [False, True])
@@ -386,7 +387,8 @@ world = MPI.COMM_WORLD
 adios = adios2.Adios("adios2.xml", world)
 with adios2.Stream(adios.declare_io("output"), "f", "a", world) as file:
     file.write("n", np.array([int(sys.argv[1])]), [world.size], [world.rank], [1])""")
-    command = [*[site.adios2 / "bin/mpiexec"] * bool(launcher), *launcher, site.adios2 / "bin/python", "solver.py"]
+    command = [site.adios2 / "bin/mpiexec", *launcher] if launcher else []
+    command += site.adios2 / "bin/python", "solver.py"
     done = site.run(TIDEPOOL, "run", *options, "--", "sh", "-ec", '"$@" 0; "$@" 1', "sh", *command)
     assert "tidepool" not in done.stderr
     assert [set(values) for values in values_in(site, name, 1)] == [{0}, {1}]
