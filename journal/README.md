@@ -29,6 +29,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [A launch's run is computed, never negotiated](computed-runs.md)
 - [A uid for each run](run-uid.md)
 - [An ADIOS2 engine, through an interface that hides what an engine needs](adios2-engine.md)
+- [An ADIOS2 opening never joins another's run](adios2-openings.md)
 
 ## Sending
 
