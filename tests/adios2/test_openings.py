@@ -174,7 +174,7 @@ def test_appending_waits_for_the_program_s_own_steps_too(site):
 import glob, pathlib
 with adios2.Stream(io, "own.bp", "w") as file:
     for _ in file.steps(2):
-        [folder] = glob.glob("{planned.folder}")
+        [folder] = glob.glob("{planned.folder}/")
         blocker = pathlib.Path(folder, "{planned.step(1).relative_to(planned.folder)}")
         blocker.parent.mkdir(exist_ok=True)
         blocker.touch()
