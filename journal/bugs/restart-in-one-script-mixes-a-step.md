@@ -42,8 +42,11 @@ In each row a correct job gives the library, `tidepool run` and the pool the sam
 | In one program, which restarts in place | The program connects once for each output |
 | Started in turn by each rank's script, under `tidepool run` | Rank 1's script runs a tool that fails, and then the solver. A program that dies before it loads the library leaves no trace |
 | Plain processes of one `tidepool run` that live at the same time, or on other machines, whose clocks and processes cannot be compared | They are the ranks of one simulation |
-| Launches of MPICH on several machines, in one job, with a port range of one port | They are two machines of one launch |
+| Launches of MPICH on several machines, in one job, that get the same port | They are two machines of one launch |
 
 Without `tidepool run`, the second row is refused and the third has a run for each process. With it, a second program of any rank is refused, and from then on every program that a script starts. A `tidepool run` or a name for each simulation avoids all four.
+
+The fourth row was first thought to need a range of one port. A tester showed that MPICH takes the first free port of any range, and mixed a step in a Slurm job with no `tidepool run`.
+Such a launch is now refused there (`test_without_tidepool_run_a_range_of_ports_is_refused_on_several_machines`). With no range the kernel picks the port, which can recur by chance.
 
 `test_scripts_of_ranks_that_restart_their_solver_mix_no_step` is expected to fail.

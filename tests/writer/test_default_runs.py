@@ -40,6 +40,19 @@ def test_launches_on_several_machines_that_have_one_address_get_a_run_each(share
     assert [each.steps() for each in tidepool.results(shared_pool.store).runs("one port")] == [[], [0], [0]]
 
 
+def test_without_tidepool_run_a_range_of_ports_is_refused_on_several_machines(shared_pool):
+    """MPICH takes the first free port, so the launches of a batch job would all have one address."""
+    def mpiexec(launcher):
+        return launch([*launcher, "-rmk", "user"], 2, shared_pool, "range", "start(2); put([0], rank)",
+                      MPIEXEC_PORT_RANGE=ports, **in_slurm_job())
+
+    ports = f"{free_port()}:65535"
+    assert_asks_for_a_name(mpiexec(MPICH_ON_TWO_HOSTS), "cannot tell which launch")
+    for launcher in MPICH, MPICH, judged(MPICH_ON_TWO_HOSTS):
+        assert_passes(mpiexec(launcher))
+    assert [each.steps() for each in tidepool.results(shared_pool.store).runs("range")] == [[0]] * 3
+
+
 @pytest.mark.parametrize("variable", ["PBS_JOBID", "LSB_JOBID"])
 def test_machines_that_lack_the_batch_job_s_variables_share_the_run(shared_pool, tmp_path, variable):
     text = "start(2); put([0], rank)"

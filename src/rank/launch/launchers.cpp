@@ -44,6 +44,14 @@ void identify_by(const ProcessInfo* starter, LauncherFacts& facts) {
   facts.is_unique = true;
 }
 
+// mpiexec then listens at the first that is free, so one launch after another has the same address.
+bool has_range_of_ports(const Surroundings& surroundings) {
+  return surroundings.has_any({"MPIEXEC_PORT_RANGE", "MPIEXEC_PORTRANGE", "MPICH_PORT_RANGE",
+                               "MPICH_PORTRANGE", "MPICH_CH3_PORT_RANGE", "MPIR_CVAR_PORT_RANGE",
+                               "MPIR_CVAR_PORTRANGE", "MPIR_CVAR_CH3_PORT_RANGE", "MPIR_PARAM_PORT_RANGE",
+                               "MPIR_PARAM_PORTRANGE", "MPIR_PARAM_CH3_PORT_RANGE"});
+}
+
 bool has_token(const Surroundings& surroundings) {
   const std::optional<Job> job = inherited_job(surroundings);
   return (job && !job->is_submitted) || !slurm_token(surroundings).empty();
@@ -166,13 +174,15 @@ class Launchers {
     if (facts.is_unique || proxy == processes.end()) return facts;
     facts.id += fmt::format("{} {}", option_of(*proxy, "--control-port"), facts.ranks);
     // The batch system has started all the proxies with one command line, so they are not numbered.
-    if (option_of(*proxy, "--proxy-id").starts_with('-')) facts.id += ' ' + slurm_step();
+    const bool is_a_step = option_of(*proxy, "--proxy-id").starts_with('-');
+    if (is_a_step) facts.id += ' ' + slurm_step();
     if (facts.is_on_one_machine) identify_by(&*proxy, facts);
     // The launch may be all on mpiexec's machine. If not, and the job has no token, its other ranks are
     // refused.
     if (facts.ranks == 0 && !has_token(surroundings_) && proxy + 1 != processes.end() &&
         program_of(proxy[1]).starts_with("mpi"))
       identify_by(&proxy[1], facts);
+    facts.is_in_doubt |= !facts.is_unique && !is_a_step && has_range_of_ports(surroundings_);
     return facts;
   }
 
