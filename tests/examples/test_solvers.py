@@ -50,7 +50,7 @@ def test_a_solver_survives_a_resize_and_restarts_on_other_ranks(programs, make_p
     with subprocess.Popen([*OPEN_MPI, "-n", "3", *solver, "first", "1000000", "100"],
                           cwd=tmp_path) as mpirun:
         try:
-            first = results.wait("heat", timeout=60)
+            first = results.wait("heat", timeout=60, run="first")
             for helpers in 5, 3:
                 pool.scale(helpers)
                 first.wait(timeout=60)

@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+import tidepool
 from support.build import TIDEPOOL, run_program
 
 PRODUCER = """
@@ -36,7 +37,7 @@ SLURM_JOB = {"SLURM_JOB_ID": "77"}
 JOBS = {"run": ([TIDEPOOL, "run", "--"], {}, {}, []),
         "run-named-by-program": ([TIDEPOOL, "run", "--"], {}, {}, ["mine"]),
         "variable": ([], {"TIDEPOOL_RUN": "day-1"}, {"TIDEPOOL_RUN": "day"}, []),
-        "variable-and-program": ([], {"TIDEPOOL_RUN": "day-1"}, {"TIDEPOOL_RUN": "day"}, ["mine"]),
+        "slurm-named-by-program": ([], {"TIDEPOOL_RUN": "old"}, SLURM_JOB, ["mine"]),
         "slurm": ([], SLURM_JOB, {"SLURM_JOB_ID": "7"}, []),
         "requeued": ([], SLURM_JOB, SLURM_JOB | {"SLURM_RESTART_COUNT": "1"}, []),
         "pbs": ([], {"PBS_JOBID": "8.server"}, {"PBS_JOBID": "9.server"}, [])}
@@ -53,3 +54,19 @@ def test_a_consumer_follows_the_job_that_it_was_started_with(shared_pool, monkey
     done = run_program(*words, sys.executable, "-c", CONSUMER, shared_pool.dir, name, first, *producer,
                        "tuesday", *run, env=os.environ | tuesday)
     assert done.stdout == "tuesday\n"
+
+
+@pytest.mark.parametrize("variable, own, other", [("TIDEPOOL_RUN", "a", "b"),
+                                                  ("SLURM_JOB_ID", "42", "41.0.0-5f0c2a91be34")])
+def test_a_consumer_passes_over_another_job_s_open_run(shared_pool, monkeypatch, variable, own, other):
+    monkeypatch.delenv("TIDEPOOL_RUN")
+    opener = "import sys, tidepool; tidepool.connect(sys.argv[1]).open(*sys.argv[2:], writer=0, writers=1)"
+    run_program(sys.executable, "-c", opener, shared_pool.file, variable, other)
+    monkeypatch.setenv(variable, own)
+    results = tidepool.results(shared_pool.store)
+    with pytest.raises(TimeoutError, match="this job has opened no run"):
+        results.wait(variable, timeout=0)
+    assert results.wait(variable, timeout=0, run=other).run == other
+    with tidepool.connect(shared_pool.file) as pool:
+        pool.open(variable, "mine", writer=0, writers=1)
+        assert results.wait(variable, timeout=0).run == "mine"

@@ -1,7 +1,11 @@
 // A consumer that is started with its producer may be ready first. The newest run is then the previous job's.
 // So a reader that is part of a job waits for that job's run, which it knows by its name.
+#include "front/capi/reading_jobs.hpp"
+
+#include <set>
 #include <thread>
 
+#include "common/base/fork_lock.hpp"
 #include "front/capi/reading.hpp"
 #include "rank/launch/launcher.hpp"
 
@@ -10,17 +14,28 @@ namespace {
 
 constexpr std::chrono::milliseconds kRunLookPeriod{50};
 
-const auto kLoaded = std::chrono::system_clock::now();
+// Guarded by fork_lock(). It is never freed, since a thread may open a run while the process exits.
+std::set<RunId>& own_runs() {
+  static std::set<RunId>* runs = nullptr;
+  if (runs == nullptr) runs = new std::set<RunId>();
+  return *runs;
+}
 
-// So it is no earlier job's. A run's sequence is at least the time at which it was declared.
-bool began_since_loading(const Run& run) {
-  return std::chrono::milliseconds(run.info().sequence) > kLoaded.time_since_epoch();
+// A run's windows have its name.
+bool is_or_has_windows_of(const RunId& run, const RunId& opened) {
+  return run.run == opened.run && (run.name == opened.name || (is_name_of_windows(run.name) &&
+                                                               run.name.starts_with(opened.name + ".over")));
+}
+
+bool is_of_this_process(const Run& run) {
+  const std::lock_guard lock(fork_lock());
+  return std::ranges::any_of(own_runs(),
+                             [&](const RunId& opened) { return is_or_has_windows_of(run.id(), opened); });
 }
 
 template <class Test>
 std::optional<Run> newest_of(const std::vector<Run>& runs, const Test& test) {
-  const auto found =
-      std::find_if(runs.rbegin(), runs.rend(), [&](const Run& run) { return test(run.id().run); });
+  const auto found = std::find_if(runs.rbegin(), runs.rend(), test);
   return found == runs.rend() ? std::nullopt : std::optional(*found);
 }
 
@@ -40,31 +55,30 @@ Result<Run> run_of_job(const std::vector<Run>& runs, const Surroundings& surroun
     job.reset();
   }
   if (!name.empty()) {
-    // Those that its programs have named themselves. Their windows have the same names.
+    // Those that its programs have named themselves.
     const std::vector<OpenedRun> noted = job ? runs_opened_by_job(surroundings) : std::vector<OpenedRun>();
-    const std::string& simulation = runs.back().id().name;
-    const std::optional<Run> own = newest_of(runs, [&](const std::string& run) {
-      return run == name || is_with_key(run, name) ||
-             std::ranges::any_of(noted, [&](const OpenedRun& opened) {
-               return opened.run.run == run &&
-                      (opened.run.name == simulation ||
-                       (is_name_of_windows(simulation) && simulation.starts_with(opened.run.name + ".over")));
-             });
+    const std::optional<Run> own = newest_of(runs, [&](const Run& run) {
+      const auto is_noted = [&](const OpenedRun& opened) {
+        return is_or_has_windows_of(run.id(), opened.run);
+      };
+      return run.id().run == name || is_with_key(run.id().run, name) || is_of_this_process(run) ||
+             std::ranges::any_of(noted, is_noted);
     });
-    if (own) return *own;
-    // The variable alone leaves no notes.
-    return !job && began_since_loading(runs.back()) ? Result<Run>(runs.back()) : of_another_job(runs.back());
+    return own ? Result<Run>(*own) : of_another_job(runs.back());
   }
-  const auto is_own = [&](const std::string& run) {
-    return batch_of_run(run, surroundings) == BatchOfRun::kThis;
+  const auto start = start_of_batch_job(surroundings);
+  if (!start) return runs.back();
+  const auto is_own = [&](const Run& run) {
+    return batch_of_run(run.id().run, surroundings) == BatchOfRun::kThis || is_of_this_process(run);
   };
-  if (const std::optional<Run> own = newest_of(runs, is_own)) return *own;
-  if (batch_of_run(runs.back().id().run, surroundings) != BatchOfRun::kAnother) return runs.back();
-  // A consumer may have a batch job to itself.
-  if (began_since_loading(runs.back())) return runs.back();
-  return runs.back().state().and_then([&](RunState state) {
-    return state == RunState::kOpen ? Result<Run>(runs.back()) : of_another_job(runs.back());
-  });
+  // A run's sequence is at least the time at which it was declared.
+  const auto may_be_own = [&](const Run& run) {
+    return batch_of_run(run.id().run, surroundings) == BatchOfRun::kUnknown &&
+           std::chrono::milliseconds(run.info().sequence) > start->time_since_epoch();
+  };
+  std::optional<Run> own = newest_of(runs, is_own);
+  if (!own) own = newest_of(runs, may_be_own);
+  return own ? Result<Run>(*own) : of_another_job(runs.back());
 }
 
 Result<Run> await_run_of_job(const Reader& reader, const std::string& simulation,
@@ -79,6 +93,12 @@ Result<Run> await_run_of_job(const Reader& reader, const std::string& simulation
 }
 
 }  // namespace
+
+void note_own_run(const RunId& run) {
+  const std::lock_guard lock(fork_lock());
+  own_runs().insert(run.by_name());
+}
+
 }  // namespace tp::capi
 
 tidepool_status tidepool_results_wait(const tidepool_results* results, const char* simulation,

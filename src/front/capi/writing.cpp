@@ -3,6 +3,7 @@
 #include "common/base/home.hpp"
 #include "common/net/credentials.hpp"
 #include "front/capi/calls.hpp"
+#include "front/capi/reading_jobs.hpp"
 #include "rank/writer/exit_check.hpp"
 #include "rank/writer/main_thread.hpp"
 
@@ -28,6 +29,7 @@ Result<tidepool_sim*> open_run(tidepool_pool& pool, Declaration declaration, int
         return run->declaration.writers == 0 ? Writer::Seated{run} : pool.writer.take_seat(*run, writer);
       })
       .map([&](Writer::Seated seat) {
+        note_own_run(seat.run->declaration.id);
         const std::lock_guard lock(pool.sims_mutex);
         const tidepool_sim opened{pool, *seat.run, seat.steps};
         return &pool.sims.try_emplace({seat.run, seat.steps}, opened).first->second;

@@ -189,6 +189,22 @@ BatchOfRun batch_of_run(const std::string& run, const Surroundings& surroundings
   return restarts.empty() || rest.starts_with(restarts + '-') ? BatchOfRun::kThis : BatchOfRun::kAnother;
 }
 
+std::optional<std::chrono::system_clock::time_point> start_of_batch_job(const Surroundings& surroundings) {
+  using std::chrono::system_clock;
+  if (in_batch_job(surroundings, "").empty()) return std::nullopt;
+  if (const uint32_t start = surroundings.number("SLURM_JOB_START_TIME"))
+    return system_clock::from_time_t(start);
+  const Ancestry ancestry(surroundings);
+  Instant began = std::chrono::steady_clock::now();
+  for (const ProcessInfo& process : ancestry.processes()) {
+    if (process.environment.empty() ||
+        ancestry.differs(process, {"SLURM_JOB_ID", "SLURM_RESTART_COUNT", "PBS_JOBID", "LSB_JOBID"}))
+      break;
+    began = process.began;
+  }
+  return system_clock::now() - (std::chrono::steady_clock::now() - began);
+}
+
 std::string fresh_run(const Surroundings& surroundings) {
   return in_batch_job(surroundings, label("run", surroundings.process));
 }

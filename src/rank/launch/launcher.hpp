@@ -63,6 +63,9 @@ enum class BatchOfRun : uint8_t {
 };
 // Which batch job a default run's name shows.
 BatchOfRun batch_of_run(const std::string& run, const Surroundings& surroundings);
+// When this process's batch job began, or else the earliest of its processes that can be seen. Nothing
+// outside one.
+std::optional<std::chrono::system_clock::time_point> start_of_batch_job(const Surroundings& surroundings);
 
 // A name that no other job has.
 std::string fresh_run(const Surroundings& surroundings);
