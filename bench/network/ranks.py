@@ -115,7 +115,7 @@ def main() -> None:
     start = float(input("ready\n"))
     for pipe in pipes:
         pipe.send(start)
-    run = tidepool.results(options.pool).wait(SIMULATION)
+    run = tidepool.results(options.pool)[SIMULATION]
     visible: list[float] = []
     while len(visible) < options.steps:
         if len(multiprocessing.active_children()) < options.ranks:

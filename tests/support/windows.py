@@ -17,7 +17,7 @@ def all_over(steps):
 
 
 def closed_windows(store, name):
-    run = tidepool.results(store).wait(name, timeout=120)
+    run = tidepool.results(store).wait(name, timeout=120, any_job=True)
     wait_until(run.closed, timeout=120, what=f"the last window of {name}")
     return run
 
