@@ -6,6 +6,7 @@ import sys
 import pytest
 
 import tidepool
+from open_bugs.expecting import expect, open_bug
 from support.build import TIDEPOOL, run_program
 
 PRODUCER = """
@@ -70,3 +71,23 @@ def test_a_consumer_passes_over_another_job_s_open_run(shared_pool, monkeypatch,
     with tidepool.connect(shared_pool.file) as pool:
         pool.open(variable, "mine", writer=0, writers=1)
         assert results.wait(variable, timeout=0).run == "mine"
+
+
+@open_bug("nothing ties two such processes together")
+def test_a_consumer_in_no_job_waits_for_a_producer_that_has_yet_to_begin(shared_pool, monkeypatch):
+    monkeypatch.delenv("TIDEPOOL_RUN")
+    producer = sys.executable, "-c", PRODUCER, shared_pool.dir, "jobless"
+    run_program(*producer, "monday")
+    done = run_program(sys.executable, "-c", CONSUMER, shared_pool.dir, "jobless", "consumer", *producer,
+                       "tuesday", check=False)
+    expect(done.stdout == "tuesday\n", done.stderr)
+
+
+@open_bug("only the job's notes have that name, and no process is left to keep them")
+def test_a_consumer_finds_a_run_that_its_producer_has_named_under_exec(shared_pool):
+    look = "import sys, tidepool; print(tidepool.results(sys.argv[1]).wait('exec', timeout=0).run)"
+    script = '"$0" -c "$1" "$3" exec tuesday mine && echo written && "$0" -c "$2" "$3"'
+    done = run_program(TIDEPOOL, "run", "--exec", "--", "sh", "-c", script, sys.executable, PRODUCER, look,
+                       shared_pool.dir, check=False)
+    assert done.stdout.startswith("written")
+    expect(done.stdout == "written\nmine\n", done.stderr)
