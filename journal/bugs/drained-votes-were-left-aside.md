@@ -7,9 +7,9 @@ and `forget` lost the two saved blocks whose votes the third member lacked. Rele
 
 **Fix.** A handover that has lost a quorum reads them too, in place of those members' answers. They are of a sealed copy, so they are what the member would have said.
 
-**Test.** `test_forgetting_members_that_have_drained_costs_no_block`.
+**Test.** `test_forgetting_members_that_drained_without_any_declaration_costs_no_block`.
 
 **Cost.** A read for each member, in a handover that needs the store anyway.
 
-**Still open.** The run waits for `forget`: `test_a_ledger_goes_on_without_members_that_drained_while_its_folder_was_away`. A handover also needs each restarted member to accept the successor, and a file cannot.
-To count the member as forgotten was not tried. It may have crashed before it dropped its copy, and be alive though this etcd does not list it, and two drivers that disagree on that [can fork a ledger](../setting-of-failures.md).
+**The wait for `forget`** remained, since a ledger moves only with its run's declaration. [The chain now has that](../chain-apart-from-the-folder.md), so such members hand the ledger over like any others: `test_a_ledger_goes_on_without_members_that_drained_while_its_folder_was_away`.
+Votes still go aside if the chain lacks it too, as for a run that an earlier release left open and whose folder has been away since.

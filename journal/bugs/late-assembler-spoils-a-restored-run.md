@@ -10,6 +10,6 @@ While the mount hangs, the directory forgets the run or learns the new opening. 
 **Tried, and not kept.** Each piece of work took a copy of all openings when it was queued. The manifest still got in, in 2 of 4 tries, by a way that was not traced. The deletion showed in none of 4, but it was rare before too.
 That also copies a map of all runs for each call of the store, and no other test was run on it.
 
-**Left to try.** Each piece of work should carry its epoch's opening from where it is begun. Until then, restore a run only while no helper is paused or has a hung mount.
+**Fix.** A restored run [has a new uid](../chain-apart-from-the-folder.md), so the old assembler knows none of its keys. A backup that is merely put in place takes no job.
 
-**Test.** None. The tester's script hangs the mount after a given number of calls, and showed it in 14 of 21 tries.
+**Test.** `simulate --histories` delays any request past a restore. The tester's script had hung the mount after a given number of calls, and showed the bug in 14 of 21 tries.

@@ -14,11 +14,11 @@ All four causes begin with a helper that still goes by an [abandoned attempt](ab
 
 **Was anything lost?** Not by the wait: a copy that has voted is no offer, so a quorum keeps each saved block. The drainer's case in `let_go` could have dropped votes. It was seen only in a unit test.
 
-**What is left.** With all four fixes, both runs of the tester's load passed, though 3 and 5 opens were refused before a retry worked. With the first three, one of two left a run refused for good. A link with members was aside again, and who wrote it was not traced. A member that restarts with votes of the abandoned attempt still may, as may any helper while the folder is away.
+**What was left.** With all four fixes, both runs of the tester's load passed, though 3 and 5 opens were refused before a retry worked. With the first three, one of two left a run refused for good. A link with members was aside again, and who wrote it was not traced. A member that restarts with votes of the abandoned attempt still may, as may any helper while the folder is away.
 The last was seen in 1 of 16 tries: a crashed member restarted just as the folder was away, and put its old link and a pack aside before it heard of the parking. Another try ended with `Closed` for the job's blocks. The code before these fixes passed 16 tries, but has the same path.
 The error names the folder to delete. By reading, a member that hears of the abandoned parking just after it has said yes still retires the offer. Neither shows every time, so neither has a test.
 To doubt every such offer would close the second gap, but each offer that lost a race would then stay, and be looked up in the store, until its helper drains.
 
-**Tests.** `RestoredRun` in `tests/ledger/members_test.cpp`, and `tests/faults/test_stale_member.py`.
+**How it ended.** All four fixes are gone, with their cause. A restored run [has a new uid](../chain-apart-from-the-folder.md), so nothing that a helper remembers of the abandoned attempt is about it.
 
-**Cost.** While etcd is down, a job whose folder really was swapped for an earlier copy waits, where it was refused. A removed run takes a few more reads for each copy that is dropped.
+**Tests.** `tests/cli/test_restored_runs.py`, `tests/faults/test_stale_member.py` and `simulate --histories`.

@@ -5,7 +5,6 @@
 
 **Cause,** from reading the code. `record_link` asks whose folder it is before it holds that folder. The check at the write goes by the opening in the helper's directory, and there is none once the run has left. `create_epoch` relies on the same check.
 
-**Not fixed.** With [openings that are fixed when work is queued](late-assembler-spoils-a-restored-run.md) it did not show in two tries, but that was not kept.
-In a folder store, both could ask again once they hold the folder. That takes further reads for each link, and a bucket has no folder to hold.
+**Fix.** Links are decided and recorded in [a chain that no restore rewinds](../chain-apart-from-the-folder.md). The folder gets only copies, and a restored run has another uid and another chain.
 
-**Test.** None. The tester's script picks the instant of the pause by counting reads after a wait, and takes up to two tries.
+**Tests.** `Chain.EveryEarlierBackupIsReadOnlyAndTheLastFolderGoesOn`, `Chain.ALateDriverOpensNoNumberTwice`, and `simulate --histories`.

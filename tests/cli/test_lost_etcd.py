@@ -184,7 +184,9 @@ def test_blocks_are_lost_only_once_their_unlisted_holders_are_forgotten(cluster)
 def test_a_lost_record_of_the_members_is_written_again(cluster):
     begin(cluster)
     cluster.restore(None)
-    shutil.rmtree(RunPaths(cluster.store, "jet", "r").epochs)
+    paths = RunPaths(cluster.store, "jet", "r")
+    shutil.rmtree(paths.epochs)
+    shutil.rmtree(paths.chain)
     cluster.start(*OLD)
     wait_until(lambda: "jet" in cluster.run("status", "--brief").stdout, what="the run")
     go_on(cluster)
@@ -225,7 +227,8 @@ def test_the_snapshot_of_a_parking_that_lost_does_not_outrank_unrecorded_members
     paths = RunPaths(cluster.store, "jet", "r")
     assert any(paths.ledgers.glob("0*"))
     # As if NEW had got the ledger from OLD instead, while the store was away.
-    for file in sorted(paths.epochs.glob("0*"))[1:]:
+    opening = paths.epoch(3).read_bytes()
+    for file in sorted(paths.epochs.glob("0*"))[1:] + paths.links()[1:]:
         file.unlink()
     cluster.ports = seeds
     cluster.start(*OLD)
@@ -234,6 +237,8 @@ def test_the_snapshot_of_a_parking_that_lost_does_not_outrank_unrecorded_members
     outcomes = (run.send(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=other) for _ in range(10))
     assert tidepool.Outcome.SAVED not in outcomes
     cluster.start(*NEW)
+    wait_until(lambda: len(paths.links()) > 1, what="NEW to record its link")
+    paths.epoch(3).write_bytes(opening)  # That link is still one that took the ledger out of the store.
     go_on(cluster)
 
 
@@ -267,15 +272,14 @@ def test_a_parking_that_could_not_store_its_blocks_keeps_them_on_an_empty_etcd(c
 
 def test_a_parking_that_won_and_was_never_recorded_counts_on_an_empty_etcd(cluster):
     save_and_go(cluster, [0, 1])
-    links = RunPaths(cluster.store, "jet", "r").epochs
-    aside = links.rename(cluster.dir / "aside")
-    links.write_text("")
+    [first] = wait_until(RunPaths(cluster.store, "jet", "r").links, what="the first link")
+    obstacle = first.with_name(first.name[:-1] + "2")
+    obstacle.mkdir()
     cluster.signal(signal.SIGTERM, *OLD)
     wait_until(lambda: any("now has 0 members" in (cluster.dir / f"{name}.log").read_text() for name in OLD),
                what="the parking")
     cluster.restore(None)
-    links.unlink()
-    aside.rename(links)
+    obstacle.rmdir()
     cluster.start(*OLD)
     save(open_run(cluster.file, run="r"), 0, [2, 3])
     assert_published(cluster.store, [0])

@@ -78,9 +78,10 @@ def test_late_packs_do_not_pass_for_a_run_that_has_lost_its_declaration(pool):
 def test_a_folder_that_is_put_back_keeps_its_unpublished_blocks(cluster, tmp_path, drains):
     save(open_run(cluster.file, run="r"), 0, [0, 1])
     cluster.restore(None)
-    shutil.move(cluster.store / "jet" / "r", tmp_path)
+    paths = RunPaths(cluster.store, "jet", "r")
+    shutil.move(paths.home, tmp_path)
     cluster.start(*SEEDS)
-    wait_until(lambda: has_left(cluster), what="the run to leave")
+    wait_until(lambda: len(paths.links()) > 1, what="the ledger to move without its folder")
     if drains:
         cluster.drain(*SEEDS)
         cluster.start(*SEEDS)

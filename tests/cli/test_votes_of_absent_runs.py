@@ -20,21 +20,30 @@ def cluster(tmp_path):
         yield made
 
 
-def drain_two_members_while_the_folder_is_away(cluster):
+def drain_two_members_while_the_folder_is_away(cluster, *, declared=True):
     """The third has the vote for block 0, and not those for 1 and 2."""
     run = open_run(cluster.file, run="r")
     save(run, 0, [0])
     cluster.signal(signal.SIGSTOP, "s1")
     save(run, 0, [1, 2])
     cluster.restore(None)
+    if not declared:  # As earlier releases left a run.
+        [declaration] = RunPaths(cluster.store, "jet", "r").chain.glob("*.declaration")
+        declaration.unlink()
     away = (cluster.store / "jet/r").rename(cluster.dir / "away")
     cluster.start(*SEEDS, "n1", "n2")
     cluster.drain("s2", "s3")
     away.rename(cluster.store / "jet/r")
 
 
-def test_forgetting_members_that_have_drained_costs_no_block(cluster):
+def test_a_ledger_goes_on_without_members_that_drained_while_its_folder_was_away(cluster):
     drain_two_members_while_the_folder_is_away(cluster)
+    save(open_run(cluster.file, run="r"), 0, [3])
+    assert_published(cluster.store, [0])
+
+
+def test_forgetting_members_that_drained_without_any_declaration_costs_no_block(cluster):
+    drain_two_members_while_the_folder_is_away(cluster, declared=False)
     run = open_run(cluster.file, run="r")
     for member in "s2", "s3":  # The helper that is asked may have yet to hear of the run.
         wait_until(lambda: cluster.run("forget", member, check=False).returncode == 0)

@@ -171,17 +171,15 @@ def test_a_run_that_returns_without_what_was_put_aside_keeps_no_helper(pool, tmp
     run = RunPaths(pool.store, "jet", "r")
     run.home.rename(tmp_path / "archive")
     pool.down()
-    shutil.rmtree(pool.store / ".removed")
+    shutil.rmtree(pool.store / ".removed", ignore_errors=True)
     pool.up(3, "--idle-time", 1)
-    wait_until(lambda: not pool.status()["simulations"] and any(run.set_aside(run.epochs).glob("0*")),
+    wait_until(lambda: not pool.status()["simulations"] and len(run.links()) > 1,
                what="the run to leave the pool")
-    shutil.rmtree(pool.store / ".removed")
+    shutil.rmtree(pool.store / ".removed", ignore_errors=True)
     (tmp_path / "archive").rename(pool.store / "jet/r")
     sim = open_run(pool.file, run="r")
     assert pool.run("down", "--timeout", 5, check=False).returncode == 0, f"helpers cannot leave {sim}"
     pool.up()
-    for helper in pool.ledger("jet"):
-        wait_until(lambda: pool.run("forget", helper, check=False).returncode == 0, 30, "`forget`")
     pool.run("close", "jet", "--run", "r")
     assert_published(pool.store, [0])
 

@@ -56,7 +56,7 @@ def test_a_run_that_has_gone_on_has_an_epoch_which_that_release_refuses(upgraded
     assert version() == 1
     write(pool.file, "sea", 0, 1)
     pool.run("down")
-    assert version() == 2
+    assert version() == 3
 
 
 if __name__ == "__main__":

@@ -3,16 +3,16 @@
 #include <gtest/gtest.h>
 
 #include "common/format/envelope.hpp"
-#include "common/store/forwarding_store.hpp"
 #include "common/store/results.hpp"
 #include "fake/etcd.hpp"
 #include "fake/network.hpp"
 #include "fake/store_workers.hpp"
 #include "format/samples.hpp"
 #include "helper/ledger/chain.hpp"
+#include "helper/ledger/chain_store.hpp"
+#include "helper/ledger/earlier_copies.hpp"
 #include "helper/ledger/judging.hpp"
 #include "helper/ledger/look_up.hpp"
-#include "helper/ledger/tombstones.hpp"
 
 namespace tp {
 namespace {
@@ -35,20 +35,6 @@ class EndlessJournal final : public Journal {
 
  private:
   Loop& loop_;
-};
-
-// As the store is to a piece of work that began while the pool went by an abandoned attempt.
-class MisledStore final : public ForwardingStore {
- public:
-  explicit MisledStore(Store& store) : store_(store) {}
-  Result<> check_copy(const RunId& run) override { return is_misled ? fail(removed_error(run)) : Result<>(); }
-
-  bool is_misled = false;
-
- private:
-  [[nodiscard]] Result<Store*> target() const override { return &store_; }
-
-  Store& store_;
 };
 
 class MembersTest : public testing::Test {
@@ -93,8 +79,7 @@ class MembersTest : public testing::Test {
   sim::Endpoint network{fabric, process};
   sim::EtcdClient kv{etcd, process};
   sim::StoreWorkers workers{files, process};
-  MisledStore store{workers};
-  Node node{self, process, network, kv, workers, store};
+  Node node{self, process, network, kv, workers, workers};
   EndlessJournal journal{process};
   Members members{node, journal};
 };
@@ -200,118 +185,90 @@ TEST_F(MembersTest, ADrainerTakesALedgerOnlyAsALastResortAndUntilItIsFree) {
   EXPECT_FALSE(ask(request));
 }
 
-// Its folder is parked in epoch 2.
-class RestoredRun : public MembersTest {
+// Its ledger is parked in epoch 2.
+class ParkedRun : public MembersTest {
  protected:
-  RestoredRun() {
-    finish_recovery();
+  ParkedRun() {
     entry.declaration.id = run;
     EXPECT_TRUE(declare_run(files, {entry.declaration}));
-    entry.ledger = create_epoch(files, entry, opening(1, 1)).value();
-    entry.ledger = parking_of(entry.ledger);
-    EXPECT_TRUE(write_snapshot(files, run, entry.ledger.snapshot, {}));
+    entry.ledger = create_epoch(files, entry, next(EpochKind::kOpen, 10)).value();
+    entry.ledger = next(EpochKind::kParked, 20);
+    EXPECT_TRUE(write_snapshot(files, run, entry.ledger, {}));
     EXPECT_TRUE(record_epoch(files, run, entry.ledger));
   }
 
-  [[nodiscard]] Epoch opening(uint64_t number, uint64_t id) const {
-    Epoch opened = epoch(number);
-    opened.opened = number;
-    opened.opened_id = opened.id = ConfigId{id};
-    return opened;
-  }
-  static Epoch parking_of(const Epoch& open) {
-    Epoch parked = successor_of(open, EpochKind::kParked, false);
-    parked.id = ConfigId{static_cast<uint64_t>(open.id) + 1};
-    return parked;
+  [[nodiscard]] Epoch next(EpochKind kind, uint64_t id) const {
+    Epoch successor = successor_of(entry.ledger, kind, false);
+    successor.id = ConfigId{id};
+    if (has_members(kind)) successor.members = {self};
+    return successor;
   }
   [[nodiscard]] Install offer(const Epoch& open) const {
     return {self.incarnation, {run, open, 4}, {}, self.incarnation};
   }
-  Result<> await(Task<Result<>> task) {
+  void remove_folder() {
+    for (const std::string& key : {layout::declaration(run), layout::intact(run), layout::claim(run, 0),
+                                   layout::ledger(run, 2), layout::epoch(run, 2), layout::epoch(run, 3)})
+      EXPECT_TRUE(files.remove(key));
+  }
+  Result<> look() {
     Result<> outcome = fail(Code::kTimeout, "it has not ended");
-    const auto finish = [&](Task<Result<>> work) -> Task<> { outcome = co_await work; };
+    const auto finish = [&]() -> Task<> { outcome = co_await look_up(node, members, run); };
     Scope scope;
-    scope.spawn(finish(std::move(task)));
+    scope.spawn(finish());
     scheduler.run_for(60s);
     return outcome;
   }
-  Result<> look_up_misled() {
-    store.is_misled = true;
-    return await(look_up(node, members, run));
-  }
 
   RunEntry entry{sample_declaration()};
-  const Epoch own = opening(3, 30);
-  const Epoch abandoned = opening(7, 70);
 };
 
-TEST_F(RestoredRun, AnOfferThatAnAbandonedParkingEndsIsRefused) {
-  node.directory.learn({.declaration = entry.declaration, .ledger = parking_of(abandoned)});
-  Install request = offer(own);
-  request.run = entry;
-  EXPECT_FALSE(ask(request));
-
-  node.directory.forget(run);
-  request.ledger.epoch = opening(3, 40);
-  EXPECT_TRUE(ask(request));
-  EXPECT_TRUE(members.find(run, request.ledger.epoch.id));
+TEST_F(ParkedRun, AnOfferGoesWithItsFolderOnlyOnceItCannotWin) {
+  finish_recovery();
+  const Epoch open = next(EpochKind::kOpen, 30);
+  ASSERT_TRUE(ask(offer(open)));
+  remove_folder();
+  EXPECT_EQ(look().error().code, Code::kClosed);
+  EXPECT_FALSE(members.find(run, open.id));
+  EXPECT_NE(ChainStore(files, run).decide(open).value().id, open.id);
 }
 
-TEST_F(RestoredRun, AnAbandonedParkingIsNotConfirmed) {
-  node.directory.learn({.declaration = entry.declaration, .ledger = parking_of(abandoned)});
-  store.is_misled = true;
-  EXPECT_TRUE(await(confirm_entry(node, members, node.directory.run(run))));
-  EXPECT_FALSE(node.directory.run(run));
-}
-
-TEST_F(RestoredRun, ALateLookDropsNeitherAnOfferNorAnEmptyCopy) {
-  ASSERT_TRUE(ask(offer(own)));
-  EXPECT_EQ(look_up_misled().error().code, Code::kClosed);
-  ASSERT_TRUE(members.find(run, own.id));
-
-  ASSERT_TRUE(create_epoch(files, entry, own));
-  members.learn(run, own);
-  EXPECT_EQ(look_up_misled().error().code, Code::kClosed);
-  EXPECT_TRUE(members.find(run, own.id));
-}
-
-TEST_F(RestoredRun, ALateLookDropsNoVotesOfADrainer) {
-  Install request = offer(own);
+TEST_F(ParkedRun, ADrainerKeepsItsCopyOfALedgerWhoseFolderAndHintAreGone) {
+  finish_recovery();
+  const Epoch open = next(EpochKind::kOpen, 30);
+  Install request = offer(open);
   request.ledger.votes.push_back({0, 0, kDecided});
   ASSERT_TRUE(ask(request));
-  ASSERT_TRUE(create_epoch(files, entry, own));
-  members.learn(run, own);
+  ASSERT_TRUE(create_epoch(files, entry, open));
+  const HelperEntry listed{.identity = self, .wire_version = kWireVersion};
+  node.directory.apply(
+      {.reset = true, .revision = 1, .changes = {{keys::helper(self.id), serialize(listed)}}});
+  remove_folder();
   node.begin_draining();
-  EXPECT_EQ(look_up_misled().error().code, Code::kClosed);
-  EXPECT_TRUE(members.find(run, own.id));
+  EXPECT_TRUE(look());
+  EXPECT_TRUE(members.find(run, open.id));
+  ASSERT_TRUE(node.directory.run(run));
+  EXPECT_EQ(node.directory.run(run)->declaration.fields.size(), entry.declaration.fields.size());
 }
 
-TEST_F(RestoredRun, ADrainerStillGivesUpAnAbandonedCopy) {
-  ASSERT_TRUE(ask(offer(abandoned)));
-  members.learn(run, abandoned);
+TEST_F(ParkedRun, ACopyOfAnAttemptThatAnEarlierReleaseAbandonedTeachesNobody) {
+  Epoch abandoned = epoch(7);
+  abandoned.opened = 7;
+  finish_recovery({.run = run, .epoch = abandoned, .window = 4, .life = {.stage = CopyStage::kVoting}});
+  const Epoch open = next(EpochKind::kOpen, 30);
+  ASSERT_TRUE(ask(offer(open)));
+  ASSERT_TRUE(create_epoch(files, entry, open));
+  members.learn(run, open);
+  Scope scope;
+  scope.spawn(admit_earlier_copies(node, members));
+  scheduler.run_for(60s);
+  EXPECT_EQ(members.newest(run)->id, open.id);
+  EXPECT_TRUE(members.find(run, open.id));
+
   node.begin_draining();
-  EXPECT_EQ(look_up_misled().error().code, Code::kClosed);
+  scope.spawn(admit_earlier_copies(node, members));
+  scheduler.run_for(60s);
   EXPECT_FALSE(members.find(run, abandoned.id));
-}
-
-TEST_F(RestoredRun, OnlyAWitnessPutsALinkWithMembersAside) {
-  const auto is_aside = [this](const Epoch& link) {
-    EXPECT_TRUE(await(record_copies(node, members, run)));
-    return has_file(files, aside(run, layout::epoch(run, link.number))).value();
-  };
-  ASSERT_EQ(ask(Seal{self.id, run, abandoned, {1, self.incarnation, 1}})->standing, Standing::kWiped);
-  EXPECT_FALSE(is_aside(abandoned));
-
-  const Epoch at_work = opening(9, 90);
-  ASSERT_TRUE(ask(offer(at_work)));
-  members.learn(run, at_work);
-  EXPECT_TRUE(is_aside(at_work));
-}
-
-TEST_F(RestoredRun, AnAbandonedLinkThatIsAsideBarsNothingByItself) {
-  ASSERT_TRUE(record_epoch(files, run, abandoned));
-  ASSERT_TRUE(has_file(files, aside(run, layout::epoch(run, abandoned.number))).value());
-  EXPECT_EQ(recall_run(files, run, {}).value().ledger.id, entry.ledger.id);
 }
 
 }  // namespace

@@ -5,7 +5,6 @@ import shutil
 import signal
 
 import tidepool
-from cli.test_votes_of_absent_runs import drain_two_members_while_the_folder_is_away
 from open_bugs.expecting import expect, expect_soon, open_bug
 from support.cluster import SEEDS, Cluster
 from support.small_run import EDGE, field_at, open_run, save
@@ -21,15 +20,6 @@ def test_a_ledger_goes_on_without_an_emptied_member_that_has_drained(tmp_path):
         cluster.start("s3")
         cluster.drain("s3")
         cluster.start("s1", "s2", "n1")
-        run, block = open_run(cluster.file, run="r"), field_at(1)[:EDGE]
-        expect_soon(lambda: run.send(1, "rho", 0, (0, 0, 0), block) == tidepool.Outcome.SAVED, 8, "a save")
-
-
-@open_bug("the votes that they have left aside count only once they are forgotten")
-def test_a_ledger_goes_on_without_members_that_drained_while_its_folder_was_away(tmp_path):
-    with contextlib.closing(Cluster(tmp_path / "site")) as cluster:
-        cluster.start(*SEEDS)
-        drain_two_members_while_the_folder_is_away(cluster)
         run, block = open_run(cluster.file, run="r"), field_at(1)[:EDGE]
         expect_soon(lambda: run.send(1, "rho", 0, (0, 0, 0), block) == tidepool.Outcome.SAVED, 8, "a save")
 

@@ -30,7 +30,7 @@ def test_a_resume_that_failed_does_not_keep_the_run_from_another_pool(monkeypatc
             sim.put(0, "u", 0, (0,), np.int8([0]))
         first.down()
         first.up()
-        bucket.refuses = lambda key: matches(key, RunPattern().epochs)
+        bucket.refuses = lambda key: matches(key, RunPattern().link(3))
         client = tidepool.connect(first.file, uplink="private")
         client.open("jet", run="r", fields=FIELDS)
         client.close(timeout=0)

@@ -24,13 +24,17 @@ class UnknownRun(LookupError):
 
 
 class _Parts:
-    """`folder` has what users keep of a run, and `chain` the epochs and snapshots of its ledger."""
+    """`folder` has what users keep of a run, with copies of its ledger's `epochs` and snapshots.
+
+    `chain` has the originals, and also those of any copy of the run that has gone on under another name.
+    """
 
     def __init__(self, folder, chain):
         self.folder = folder
         self.manifests, self.steps = folder / "manifests", folder / "steps"
         self.closed, self.finished, self.deleted = folder / "closed", folder / "finished", folder / "deleted"
-        self.epochs, self.ledgers = chain / "epochs", chain / "ledgers"
+        self.epochs, self.ledgers = folder / "epochs", folder / "ledgers"
+        self.chain = chain
 
     def manifest(self, index):
         return self.numbered("manifests", index)
@@ -40,6 +44,10 @@ class _Parts:
 
     def epoch(self, number):
         return self.epochs / f"{number:012}"
+
+    def link(self, number):
+        """A pattern for that link of the chain."""
+        return self.chain / f"*-{number:012}"
 
     def numbered(self, kind, index):
         """Such as the "attributes", "digests" or "late" of a step."""
@@ -80,7 +88,10 @@ class RunPaths(_Parts):
                 break
         else:
             raise UnknownRun(f"no pointer of {name}/{run} in {store} leads to a run")
-        super().__init__(folder, chain=folder)
+        super().__init__(folder, chain=self.store.root / ".ledgers" / str(self.uid))
+
+    def links(self):
+        return self.store.glob(self.chain / ("*-" + "[0-9]" * 12))
 
     def set_aside(self, path):
         """Where helpers put one of these files while the run's folder is out of the store."""
@@ -105,7 +116,7 @@ class RunPattern(_Parts):
         self.pointer = PurePosixPath(store, name, run, "declaration")
         folder = PurePosixPath(store, name, run, "*")
         self.declaration = folder / "declaration"
-        super().__init__(folder, chain=folder)
+        super().__init__(folder, chain=PurePosixPath(store, ".ledgers", "*"))
 
 
 def matches(key, pattern):

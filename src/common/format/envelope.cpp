@@ -42,11 +42,11 @@ uint16_t newest_version(FileKind kind) {
     case FileKind::kPointer:
       return 5;
     case FileKind::kStripe:
+    case FileKind::kEpoch:
       return 3;
     case FileKind::kRecord:
     case FileKind::kPackIndex:
     case FileKind::kManifest:
-    case FileKind::kEpoch:
     case FileKind::kAttributes:
       return 2;
     default:

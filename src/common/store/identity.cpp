@@ -32,7 +32,7 @@ Result<IdFile> find_id_file(Store& part) {
 // Whether an answer about this key can let a record or a vote go.
 bool has_saved_data(std::string_view key) {
   return std::ranges::any_of(
-      std::array{"/steps/", "/manifests/", "/ledgers/", "/epochs/"},
+      std::array{"/steps/", "/manifests/", ".ledgers/", "/ledgers/", "/epochs/"},
       [key](const char* folder) { return key.find(folder) != std::string_view::npos; });
 }
 

@@ -41,7 +41,7 @@ SystemResult<bool> is_marked_private(const Descriptor& root, const std::string& 
 }
 
 SystemResult<mode_t> mode_for_folder(const Descriptor& root, const std::string& folder) {
-  if (folder_of(folder) == ".removed") return S_IRWXU;  // It may get any user's blocks.
+  if (is_for_helpers_only(folder_of(folder)) && folder_of(folder) == top_folder(folder)) return S_IRWXU;
   if (folder.starts_with('.') || folder != top_folder(folder)) return ACCESSPERMS;
   return is_marked_private(root, folder).map([](bool is_private) -> mode_t {
     return is_private ? kUnfinishedMode : ACCESSPERMS;

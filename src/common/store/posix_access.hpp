@@ -23,9 +23,14 @@ inline std::string private_mark(const std::string& folder) {
   return fmt::format("{}/{}", kPrivateMarks, folder);
 }
 
+// These may get any user's blocks or declarations.
+inline bool is_for_helpers_only(const std::string& key) {
+  return top_folder(key) == ".removed" || top_folder(key) == ".ledgers";
+}
+
 // The store's own files, such as its marker and users' quotas, are for all who can enter it.
 inline mode_t least_mode_of(const std::string& key, bool is_folder = false) {
-  return !key.starts_with('.') || top_folder(key) == ".removed" ? 0 : is_folder ? 0555 : 0444;
+  return !key.starts_with('.') || is_for_helpers_only(key) ? 0 : is_folder ? 0555 : 0444;
 }
 
 SystemResult<bool> is_marked_private(const Descriptor& root, const std::string& folder);

@@ -9,6 +9,7 @@
 #include "common/store/upkeep_files.hpp"
 #include "common/store/window_receipts.hpp"
 #include "helper/ledger/chain.hpp"
+#include "helper/ledger/chain_store.hpp"
 #include "helper/node/directory.hpp"
 
 namespace tp {
@@ -62,7 +63,7 @@ Result<RunInfo> draft_in_store(Store& store, const Declaration& declaration, con
 
   const auto expect_run = [&] {
     store.expect_create(layout::pointer(id, 0));
-    store.expect_create(layout::epoch(declaration.id, 1));
+    store.expect_create(ChainStore(store, declaration.id).link_key(1));
   };
   const bool is_free = lacks_key(seen, layout::owner(id.name)) && !is_name_of_windows(id.name);
   if (is_free) store.expect_create(layout::owner(id.name));

@@ -52,10 +52,8 @@ class Helper::Parts {
                     config.staging_bytes) {
     node_.on_written(std::bind_front(&Feed::note_written, &feed_));
     node_.directory.observe([this] {
-      for (const RunId& id : node_.directory.changed_runs()) {
-        const RunRef run = node_.directory.run(id);
-        workers_.gate().set_opening(id, run ? run->ledger.opening() : Opening());
-      }
+      for (const RunId& id : node_.directory.changed_runs())
+        workers_.gate().follow(id, node_.directory.run(id));
     });
     user_reports_.start(std::bind_front(&Intake::report_on_users, &intake_));
     node_.directory.observe([this, given = config.failures, known = FailureSetting(),

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "helper/ledger/chain.hpp"
-#include "helper/ledger/doubts.hpp"
+#include "helper/ledger/earlier_copies.hpp"
 #include "helper/ledger/look_up.hpp"
 #include "helper/ledger/placement.hpp"
 #include "helper/ledger/tombstones.hpp"
@@ -72,7 +72,7 @@ Keeper::Keeper(Node& node, Members& members, PublisherParts publishing, LedgerOp
     caller.reply(runs_naming(node_, members_, request.asker));
   });
   scope_.spawn(review_runs());
-  scope_.spawn(review_doubts());
+  scope_.spawn(review_earlier_copies());
 }
 
 void Keeper::wake(const RunId& run, bool is_new) {
@@ -150,11 +150,11 @@ Task<> Keeper::review_runs() {
   }
 }
 
-Task<> Keeper::review_doubts() {
+Task<> Keeper::review_earlier_copies() {
   for (;;) {
-    while (members_.doubted().empty()) co_await copies_changed_;
-    co_await settle_doubts(node_, members_);
-    if (!members_.doubted().empty()) co_await sleep(node_.loop, kLongestDutyPause);
+    while (members_.held_back().empty()) co_await copies_changed_;
+    co_await admit_earlier_copies(node_, members_);
+    if (!members_.held_back().empty()) co_await sleep(node_.loop, kLongestDutyPause);
   }
 }
 

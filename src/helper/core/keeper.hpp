@@ -43,7 +43,7 @@ class Keeper {
   void review_soon(const RunId& run);
   void review_all_soon();
   Task<> review_runs();
-  Task<> review_doubts();
+  Task<> review_earlier_copies();
   Task<> learn_own_ledgers();
   void review(const RunId& id);
   void update_publisher(const RunId& id);

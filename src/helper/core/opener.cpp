@@ -86,7 +86,7 @@ Task<Result<>> Opener::prove(ArrangeRun& request, Instant& deadline) {
   while (lacks_proof(request)) {
     const RunRef known = candidate(request);
     const RunId& id = known->declaration.id;
-    const Inbox<Result<RunMarks>> looking = looks_.look({.run = id, .opening = known->ledger.opening()});
+    const Inbox<Result<RunMarks>> looking = looks_.look({.run = id});
     // Sends go on in an outage, also those of a rank that opens late. If the run then turns out to have been
     // removed, its blocks go aside, and its writers are told.
     const bool is_live = !known->ledger.parked() && !known->closed() && request.removed.empty();
@@ -98,12 +98,6 @@ Task<Result<>> Opener::prove(ArrangeRun& request, Instant& deadline) {
     }
     if (!found) co_return fail(Code::kUnavailable, "the store does not answer");
     if (!*found) co_return fail(Code::kUnavailable, "{}", found->error().message);
-    if ((*found)->is_earlier_copy) {
-      const Result<> confirmed = co_await confirm_entry(node_, members_, known);
-      if (!confirmed) co_return confirmed;
-      if (candidate(request) != known) continue;
-      co_return fail(earlier_copy_error(id));
-    }
     if ((*found)->is_there) {
       request.stored = id.uid;
       continue;
@@ -343,17 +337,7 @@ Task<Result<RunEntry>> Opener::find_or_declare(ArrangeRun& request, Instant dead
 }
 
 Task<Result<>> Opener::enter(ArrangeRun& request, Instant deadline) {
-  // For this helper, the store goes by the directory's openings of these.
-  std::vector<RunRef> away;
-  for (const RunUid uid : request.removed) {
-    if (RunRef known = node_.directory.run({request.run.name, request.run.run, uid}))
-      away.push_back(std::move(known));
-  }
   const Result<RunEntry> found = co_await find_or_declare(request, deadline);
-  for (size_t i = 0; !found && found.error().code == Code::kConflict && i < away.size(); ++i) {
-    const Result<> confirmed = co_await confirm_entry(node_, members_, away[i]);
-    if (!confirmed || node_.directory.run(away[i]->declaration.id) != away[i]) co_return confirmed;
-  }
   if (!found)
     co_return fail(found.error().code == Code::kNotFound && !request.declaration ? removed_error(request.run)
                                                                                  : found.error());

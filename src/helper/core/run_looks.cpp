@@ -3,7 +3,6 @@
 #include "common/store/results.hpp"
 #include "common/store/run_files.hpp"
 #include "helper/core/elders.hpp"
-#include "helper/ledger/chain.hpp"
 
 namespace tp {
 namespace {
@@ -33,13 +32,8 @@ std::set<StepRemark> read_remarks(Store& store, const RunId& id) {
 
 Result<RunMarks> read_run_marks(Store& store, const LookAtRun& request) {
   const RunId& id = request.run;
-  if (!request.with_marks) {
-    return is_in_store(store, id).and_then([&](bool is_there) {
-      return is_earlier_copy(store, id, is_there ? request.opening : Opening()).map([&](bool is_copy) {
-        return RunMarks{.is_there = is_there, .is_earlier_copy = is_copy};
-      });
-    });
-  }
+  if (!request.with_marks)
+    return is_in_store(store, id).map([](bool is_there) { return RunMarks{is_there}; });
   const Result<RunInfo> info = read_run_info(store, id);
   if (!info) return info.error().code == Code::kNotFound ? Result<RunMarks>() : fail(info.error());
   RunFolder folder(store, id);
@@ -50,13 +44,8 @@ Result<RunMarks> read_run_marks(Store& store, const LookAtRun& request) {
   const Result<StepIndex> end = *finished && request.last ? read_end(folder, id, *request.last) : 0;
   if (!end && is_removal(end.error())) return RunMarks();
   return end.map([&](StepIndex past) {
-    return RunMarks{true,
-                    info->owner,
-                    *closed,
-                    *finished,
-                    past,
-                    false,
-                    *closed ? read_remarks(folder, id) : std::set<StepRemark>()};
+    return RunMarks{true,      info->owner, *closed,
+                    *finished, past,        *closed ? read_remarks(folder, id) : std::set<StepRemark>()};
   });
 }
 

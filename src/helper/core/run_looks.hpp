@@ -13,9 +13,8 @@ struct RunMarks {
   bool is_closed = false;
   bool is_finished = false;
   StepIndex end = 0;  // Past its last published step, if it is finished and the look names a last step.
-  bool is_earlier_copy = false;  // If the look names an opening, and has no marks.
   std::set<StepRemark> remarks;  // If it is closed.
-  MSGPACK_DEFINE(is_there, owner, remarks, is_closed, is_finished, end, is_earlier_copy)
+  MSGPACK_DEFINE(is_there, owner, remarks, is_closed, is_finished, end)
 };
 
 struct LookAtRun {
@@ -24,9 +23,8 @@ struct LookAtRun {
   RunId run;
   bool with_marks = false;
   std::optional<StepIndex> last;  // As a writer says.
-  Opening opening;
   auto operator<=>(const LookAtRun&) const = default;
-  MSGPACK_DEFINE(run, with_marks, last, opening)
+  MSGPACK_DEFINE(run, with_marks, last)
 };
 
 class RunLooks {

@@ -66,6 +66,9 @@ Result<RunStatus> describe_parked(Store& store, RunEntry run) {
   if (!parked && parked.error().code == Code::kNotFound)  // A newer one may have taken its place.
     return fail(Code::kUnavailable, "{}", parked.error().message);
   if (!parked) return fail(parked.error());
+  // Readers have only the folder's copy.
+  if (const auto copy = read_newest_snapshot(store, id); !copy && copy.error().code == Code::kCorrupt)
+    return fail(copy.error());
   const Result<StepIndex> published = count_published(store, id);
   if (!published) return fail(published.error());
   LedgerState state{.published = std::max(parked->published, *published),

@@ -91,7 +91,7 @@ class SeatDesk::Search {
       if (!*ended) co_return lost_a_step();
     }
     if (voted_.contains(step)) co_return number_in(voted_.at(step));
-    const std::pair name(StepName{run_->declaration.id, step}, run_->ledger.opening());
+    const StepName name{run_->declaration.id, step};
     if (desk_.numbers_.contains(name)) co_return desk_.numbers_.at(name);
     const Result<int64_t> number = co_await recall_number(desk_.node_, run_, step);
     if (desk_.numbers_.size() >= kMostNumbers) desk_.numbers_.clear();

@@ -24,8 +24,8 @@ class SeatDesk {
   Node& node_;
   Proposer& proposer_;
   Admit admit_;
-  // Of published steps. A job's writers all ask for the same ones. A restored folder may give them others.
-  std::map<std::pair<StepName, Opening>, int64_t> numbers_;
+  // Of published steps. A job's writers all ask for the same ones.
+  std::map<StepName, int64_t> numbers_;
   Scope scope_;
 };
 

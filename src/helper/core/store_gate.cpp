@@ -3,40 +3,29 @@
 #include "helper/ledger/chain.hpp"
 
 namespace tp {
-namespace {
-
-// A job goes by one opening of a run from its first look to its end.
-thread_local std::map<RunId, Opening>* openings_of_job = nullptr;
-
-}  // namespace
 
 Result<Store*> StoreGate::target() const {
   if (open_) return &store_;
   return fail(Code::kUnavailable, "this helper has yet to show another that they have the same store");
 }
 
-void StoreGate::set_opening(const RunId& run, const Opening& opening) {
+void StoreGate::follow(const RunId& run, RunRef entry) {
   const std::scoped_lock lock(mutex_);
-  openings_.erase(run);
-  if (opening.is_resumption()) openings_.emplace(run, opening);
+  runs_.erase(run);
+  if (entry) runs_.emplace(run, std::move(entry));
 }
 
 Result<> StoreGate::check_copy(const RunId& run) {
   std::unique_lock lock(mutex_);
-  Opening opening = openings_.contains(run) ? openings_.at(run) : Opening();
+  const RunRef entry = runs_.contains(run) ? runs_.at(run) : nullptr;
   lock.unlock();
-  if (openings_of_job != nullptr) opening = openings_of_job->try_emplace(run, opening).first->second;
-  return is_earlier_copy(*this, run, opening).and_then([&](bool is_copy) {
-    return is_copy ? fail(removed_error(run)) : Result<>();
-  });
+  const bool is_at_work = entry && (!entry->ledger.parked() || entry->ledger.number == 0);
+  return (is_at_work ? has_opening(*this, run, entry->ledger).map(std::logical_not())
+                     : is_outdated(*this, run))
+      .and_then([&](bool is_other) { return is_other ? fail(removed_error(run)) : Result<>(); });
 }
 
 void HeldWorkers::run(Lane lane, std::function<void()> work, std::function<void()> done) {
-  work = [openings = std::make_shared<std::map<RunId, Opening>>(), job = std::move(work)] {
-    openings_of_job = openings.get();
-    const std::shared_ptr<void> end(nullptr, [](void* /*nothing*/) { openings_of_job = nullptr; });
-    job();
-  };
   done = [gate = gate_, then = std::move(done)] { then(); };
   if (released_) return workers_.run(lane, std::move(work), std::move(done));
   held_.push_back({lane, std::move(work), std::move(done)});

@@ -1,4 +1,4 @@
-// What keeps a helper's parts from a store that may not be the pool's, and from other copies of its runs.
+// What keeps a helper's parts from a store that may not be the pool's, and from outdated folders of its runs.
 #pragma once
 
 #include <atomic>
@@ -7,7 +7,7 @@
 
 #include "common/env/workers.hpp"
 #include "common/store/forwarding_store.hpp"
-#include "helper/node/epoch.hpp"
+#include "helper/node/directory.hpp"
 
 namespace tp {
 
@@ -18,8 +18,9 @@ class StoreGate final : public ForwardingStore {
 
   void set_open(bool open) { open_ = open; }
   [[nodiscard]] Store& behind() const { return store_; }
-  // From now on only a folder with this link is the run's.
-  void set_opening(const RunId& run, const Opening& opening);
+  // Spares check_copy() a look at the chain, for each write, while the pool has the run. Null once it has
+  // not.
+  void follow(const RunId& run, RunRef entry);
   Result<> check_copy(const RunId& run) override;
 
  private:
@@ -28,7 +29,7 @@ class StoreGate final : public ForwardingStore {
   Store& store_;
   std::atomic<bool> open_ = false;
   std::mutex mutex_;
-  std::map<RunId, Opening> openings_;
+  std::map<RunId, RunRef> runs_;
 };
 
 // Keeps all work back until release(), so that a helper which starts well never finds the gate shut.

@@ -1,65 +1,47 @@
-// A run's epochs and snapshots in the store. The highest link there is at worst stale, and lower ones may be
-// missing. While the run's folder is out of the store they go to a place of their own. These calls block.
+// What the store has of a run's ledger. The chain (chain_store.hpp) is the judge, and never rewinds. The
+// run's folder has copies (folder_copies.hpp), and one that lacks what the chain names counts as away. A
+// folder that comes under a name with no chain, or has gone on elsewhere while it was parked here, brings its
+// last link along. These calls block.
 #pragma once
 
-#include "common/store/run_files.hpp"
-#include "helper/ledger/rules.hpp"
-#include "helper/node/entries.hpp"
+#include "helper/ledger/folder_copies.hpp"
 
 namespace tp {
 
 struct StoredRun {
-  Result<RunInfo> info;  // kNotFound if the run is not in the store, and otherwise at worst kCorrupt.
-  Epoch head;            // It is durable.
-  bool has_copy_in_place = false;  // The run is away, and an earlier copy of it has its name.
+  Result<RunInfo> info;      // kNotFound if the run is not in the store, and otherwise at worst kCorrupt.
+  Epoch head;                // It is durable.
+  bool is_outdated = false;  // A folder is in its place, but lacks what the chain names.
 
   [[nodiscard]] bool is_removed() const { return !info && info.error().code == Code::kNotFound; }
 };
-// kConflict if an earlier release has left the run with members, or it has them under another name.
+// kConflict if the folder shows members to which no chain leads.
 Result<StoredRun> read_run(Store& store, const RunId& run);
-
-// A copy of an idle run has its uid. True if the folder comes from one that was made before this opening,
-// however far it has gone since, or if it is still being copied.
-Result<bool> is_earlier_copy(Store& store, const RunId& run, const Opening& opening);
-Error earlier_copy_error(const RunId& run);
-
-// How an epoch stands to the folder that is in the run's place.
-enum class Lineage : uint8_t {
-  kOwn,
-  kAbandoned,  // The folder comes from a copy that was made before the epoch's opening, or its parking.
-  kUnknown,    // There is no folder.
-};
-Result<Lineage> lineage_of(Store& store, const RunId& run, const Epoch& epoch);
-// The highest link in that folder.
-Result<Epoch> read_head(Store& store, const RunId& run);
-
-// `link` was written by `migrate`, and an earlier release has since gone on with the run.
-Error outdated_migration_error(const RunId& run, const Epoch& link);
+// Only that field, for a folder that is in place.
+Result<bool> is_outdated(Store& store, const RunId& run);
 
 // kConflict if `head` has members in a pool of another name.
 Result<> check_pool(const RunId& run, const Epoch& head, const PoolName& pool);
-// The run as the store has it. kNotFound if it was never declared, and kConflict if another pool has it.
+// The run as the store has it. kNotFound if it was never declared. kConflict if another pool has it, or its
+// folder is outdated.
 Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool);
 
 // Makes sure that the store has a link that is decided, and the marks that go with it.
 Result<> record_epoch(Store& store, const RunId& run, const Epoch& epoch);
-// The same, for a folder that has this opening. A chain's very first link needs none.
-Result<> record_link(Store& store, const RunId& run, const Epoch& epoch, const Opening& opening);
 // For a link that the store judges. Returns the one that counts.
 Result<Epoch> create_epoch(Store& store, const RunEntry& run, const Epoch& next);
+// Decides the successor of the parked `head` without the run's folder, so that no offer to open it can still
+// win. Returns the one that counts.
+Result<Epoch> end_offers(Store& store, const RunId& run, const Epoch& head);
+// For a run that another is about to replace: it never gets members again, whatever folder is put in its
+// place. kConflict while it has some. It can be repeated.
+Result<> close_chain(Store& store, const RunId& run);
 
-// Says that the run's writers have ended it, and that its last step is published.
-Result<> mark_finished(Store& store, const RunId& run);
-
-// A snapshot is data, and decides nothing. Racing drivers may offer different ones for one number. Each has
-// all that was chosen, and the first stays.
-Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, LedgerSnapshot snapshot,
-                        const Opening& opening = {});
+// Stores the snapshot for the parking `next`, and notes in that what the folder then has. A snapshot is data,
+// and decides nothing. Racing drivers may offer different ones for one number. Each has all that was chosen,
+// and the first stays.
+Result<> write_snapshot(Store& store, const RunId& run, Epoch& next, LedgerSnapshot snapshot);
 // Snapshot 0 is empty.
 Result<MergedLedger> read_snapshot(Store& store, const RunId& run, uint64_t number);
-
-// Raises `published` to the count of steps that are durably published, for a ledger that may have lost track
-// of them. Tidies the last of them.
-Result<MergedLedger> catch_up(Store& store, const RunId& run, MergedLedger ledger);
 
 }  // namespace tp

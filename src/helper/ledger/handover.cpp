@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "common/store/step_digests.hpp"
-#include "helper/ledger/bequest.hpp"
 #include "helper/ledger/chain.hpp"
+#include "helper/ledger/earlier_chains.hpp"
 #include "helper/ledger/look_up.hpp"
 #include "helper/ledger/placement.hpp"
 #include "helper/ledger/roster.hpp"
@@ -26,6 +26,10 @@ Result<MergedLedger> catch_up_with_number(Store& store, const RunRef& run, Merge
     if (digests) current.latest = (*digests)[0];
     return current;
   });
+}
+
+Result<Epoch> with_snapshot(Store& store, const RunId& run, Epoch next, const LedgerSnapshot& snapshot) {
+  return write_snapshot(store, run, next, snapshot).map([&] { return std::move(next); });
 }
 
 }  // namespace
@@ -118,7 +122,7 @@ Task<Result<>> Handover::find_targets() {
 Epoch Handover::successor(EpochKind kind, bool quorum_is_lost) const {
   Epoch next = successor_of(from_, kind, quorum_is_lost);
   next.pool = node_.pool;
-  next.folder = layout::folder_hash(id_);
+  if (!from_.parked() || has_members(kind)) next.folder = layout::folder_hash(id_);
   return next;
 }
 
@@ -181,7 +185,7 @@ Task<Result<MergedLedger>> Handover::read_ledger(const Sealed& sealed) {
     MergedLedger earlier = std::move(ledger).value_or(MergedLedger());
     for (Vote& vote : earlier.votes) vote.ballot = {};
     // A forgotten member may have drained while the run's folder was away.
-    Result<MemberStates> left = co_await node_.in_store(Lane::kControl, read_bequests, id_, from_);
+    Result<MemberStates> left = co_await node_.in_store(Lane::kControl, read_votes_aside, id_, from_);
     if (!left) co_return fail(left.error());
     MemberStates states = sealed.states;
     for (size_t i = 0; i < states.size(); ++i) {
@@ -265,9 +269,7 @@ Task<Result<Epoch>> Handover::put_away(Epoch next, MergedLedger ledger) {
   if (terms_.aim == Aim::kRest) ledger.visits = keep_while_idle(std::move(ledger.visits));
   if (ledger.problem.at_fault.empty() && !ledger.problem.permanent && !ledger.problem.is_damage)
     ledger.problem = {};  // Its folder is away.
-  const Result<> written = co_await node_.in_store(Lane::kControl, write_snapshot, id_, next.snapshot,
-                                                   to_snapshot(ledger), next.opening());
-  co_return written.map([&] { return std::move(next); });
+  co_return co_await node_.in_store(Lane::kControl, with_snapshot, id_, std::move(next), to_snapshot(ledger));
 }
 
 Task<Result<>> Handover::conclude(Epoch next) {

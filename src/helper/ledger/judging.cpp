@@ -65,14 +65,23 @@ std::optional<Epoch> accepted_successor(const MemberStates& states) {
 
 Epoch successor_of(const Epoch& from, EpochKind kind, bool quorum_is_lost) {
   const uint64_t number = quorum_is_lost ? (from.number / kEra + 1) * kEra : from.number + 1;
-  const Opening opening = from.parked() && has_members(kind) ? Opening{number} : from.opening();
-  return {.number = number,
-          .kind = kind,
-          .snapshot = from.parked() || has_members(kind) ? from.snapshot : number,
-          .follows = from.number,
-          .opened = opening.number,
-          .failures = from.failures,
-          .opened_id = opening.id};
+  const bool opens = from.parked() && has_members(kind);
+  Epoch next{.number = number,
+             .kind = kind,
+             .snapshot = from.parked() || has_members(kind) ? from.snapshot : number,
+             .follows = from.number,
+             .opened = opens ? number : from.opened,
+             .failures = from.failures,
+             .folder = from.folder,
+             .opened_id = opens                        ? ConfigId{}
+                          : from.opened == from.number ? from.id
+                                                       : from.opened_id,
+             .version = kLinkVersion};
+  if (from.parked() && !opens) {
+    next.published = from.published;
+    next.was_away = from.was_away || from.is_of_earlier_release();  // Which did not tell.
+  }
+  return next;
 }
 
 bool has_lost_votes(const Epoch& epoch) { return epoch.number >= kEra; }

@@ -6,7 +6,8 @@
 #include "common/store/results.hpp"
 #include "helper/ledger/ask_members.hpp"
 #include "helper/ledger/chain.hpp"
-#include "helper/ledger/doubts.hpp"
+#include "helper/ledger/chain_store.hpp"
+#include "helper/ledger/earlier_copies.hpp"
 #include "helper/ledger/placement.hpp"
 
 namespace tp {
@@ -118,7 +119,8 @@ Task<Result<>> disown(Node& node, RunId run, Error why) {
   co_return fail(std::move(why));
 }
 
-// True if the members of a removed run may have its votes, so that they can yet park it aside.
+// For a removed run whose chain an earlier release kept in its folder. True if its members may have its
+// votes, so that they can yet park it.
 Task<bool> has_its_votes(Node& node, RunRef run) {
   const Epoch& epoch = run->ledger;
   const auto answers = ask_members(node, run->declaration.id, epoch, ReadLedger{.most_steps = 0},
@@ -133,30 +135,11 @@ Task<bool> has_its_votes(Node& node, RunRef run) {
   co_return (holding > 0 || has_living_member(node.directory, epoch)) && lacking <= epoch.failures;
 }
 
-// True if the folder that is in the run's place may yet need a copy of that epoch. An offer to open it looks
-// like one of an abandoned attempt until its link is there, so only a drainer gives those up.
-Result<bool> may_be_needed(Store& store, const RunId& run, const Epoch& epoch, bool is_draining) {
-  return lineage_of(store, run, epoch).and_then([&](Lineage lineage) -> Result<bool> {
-    if (lineage != Lineage::kOwn) return lineage == Lineage::kAbandoned && !is_draining;
-    return read_head(store, run).map([&](const Epoch& head) { return !head.outranks(epoch); });
-  });
-}
-
-// Its folder may be put back, so a helper keeps its votes for as long as it stays. The run was found removed
-// by the opening that the pool went by at that time, which shows nothing of any one copy.
+// Its folder may be put back, so a helper keeps its votes for as long as it stays.
 Task<Result<>> let_go(Node& node, Members& members, RunId run) {
   const RunRef known = node.directory.run(run);
   for (const std::shared_ptr<Member>& member : members.of_run(run)) {
-    const auto is_kept = [&] {
-      return member->life().is_over() || (member->acceptor().has_votes() && !node.draining());
-    };
-    if (is_kept()) continue;
-    Result<bool> is_needed = false;
-    if (member->standing() != Standing::kWiped)
-      is_needed =
-          co_await node.in_store(Lane::kControl, may_be_needed, run, member->epoch(), node.draining());
-    if (!is_needed) co_return fail(is_needed.error());
-    if (*is_needed || is_kept()) continue;
+    if (member->life().is_over() || (member->acceptor().has_votes() && !node.draining())) continue;
     const Result<> left = co_await give_up_copy(node, members, member);
     if (!left) co_return left;
   }
@@ -166,26 +149,8 @@ Task<Result<>> let_go(Node& node, Members& members, RunId run) {
   co_return co_await disown(node, std::move(run), std::move(why));
 }
 
-// A ledger that is at work goes on, whatever is put in its folder's place. Any other epoch that this helper
-// remembers gives way to a restored folder.
-Task<Result<>> check_later_epoch(Node& node, Members& members, RunId run, Epoch stored) {
-  const RunRef entry = node.directory.run(run);
-  const std::optional<Epoch> known = members.newest(run);
-  if (!known || known->id == stored.id || known->number < stored.number || (entry && !known->parked()))
-    co_return Result<>();
-  const Result<Lineage> lineage = co_await node.in_store(Lane::kControl, lineage_of, run, *known);
-  if (lineage != Lineage::kAbandoned) co_return lineage.map([](Lineage /*other*/) {});
-  members.go_by(run, stored);
-  const RunRef now = node.directory.run(run);
-  if (!now || now->ledger.id != known->id || !known->parked()) co_return Result<>();
-  Error why{Code::kUnavailable, "its folder has been restored from a backup"};
-  co_return co_await disown(node, std::move(run), std::move(why));
-}
-
 Task<Result<>> take_epoch(Node& node, Members& members, RunId run, Epoch stored,
                           std::optional<RunEntry> entry) {
-  const Result<> is_own_chain = co_await check_later_epoch(node, members, run, stored);
-  if (!is_own_chain) co_return is_own_chain;
   const Result<> is_ours = co_await check_ours(node, members, run, stored);
   if (!is_ours && is_ours.error().code == Code::kConflict)
     co_return co_await disown(node, run, is_ours.error());
@@ -199,6 +164,40 @@ Task<Result<>> take_epoch(Node& node, Members& members, RunId run, Epoch stored,
   }
   members.learn(run, head);
   co_return Result<>();
+}
+
+Result<RunInfo> read_chains_declaration(Store& store, const RunId& run) {
+  return ChainStore(store, run).declaration();
+}
+
+// A ledger goes on without its folder, until it is parked.
+Task<Result<>> look_up_removed(Node& node, Members& members, RunId run, Epoch stored) {
+  const auto offers_to_open = [&](const std::shared_ptr<Member>& copy) {
+    return !copy->life().is_decided() && copy->epoch().follows == stored.number;
+  };
+  // The driver of an offer may have seen the folder, and be about to create its link.
+  if (stored.kind == EpochKind::kParked && !stored.is_of_earlier_release() &&
+      std::ranges::any_of(members.of_run(run), offers_to_open)) {
+    Result<Epoch> next = co_await node.in_store(Lane::kControl, end_offers, run, stored);
+    if (!next) co_return fail(next.error());
+    stored = std::move(*next);
+  }
+  if (stored.number > 0) members.learn(run, stored);
+  const RunRef known = node.directory.run(run);
+  const std::optional<Epoch> newest = members.newest(run);
+  if (!(newest && newest->outranks(stored) ? *newest : stored).parked()) {
+    Result<RunInfo> info = co_await node.in_store(Lane::kControl, read_chains_declaration, run);
+    if (!info && !is_damage(info.error())) co_return fail(info.error());
+    if (info) {
+      RunEntry entry = entry_of(std::move(*info), {});
+      co_return co_await take_epoch(node, members, run, std::move(stored), std::move(entry));
+    }
+    bool goes_on = false;
+    if (known) goes_on = co_await has_its_votes(node, known);
+    if (goes_on) co_return Result<>();
+  }
+  if (node.directory.run(run) != known) co_return Result<>();
+  co_return co_await let_go(node, members, run);
 }
 
 Task<Result<>> put_hint(Node& node, RunEntry hint) {
@@ -241,29 +240,11 @@ bool is_inherited(const Node& node, const Epoch& epoch) {
 Task<Result<>> look_up(Node& node, Members& members, RunId run) {
   Result<StoredRun> stored = co_await node.in_store(Lane::kControl, read_run, run);
   if (!stored) co_return fail(stored.error());
-  if (stored->is_removed()) {
-    if (stored->head.number > 0) members.learn(run, stored->head);
-    const RunRef known = node.directory.run(run);
-    bool goes_on = false;
-    if (known) goes_on = co_await has_its_votes(node, known);
-    if (goes_on || node.directory.run(run) != known) co_return Result<>();
-    co_return co_await let_go(node, members, run);
-  }
+  if (stored->is_removed()) co_return co_await look_up_removed(node, members, run, std::move(stored->head));
   if (!stored->info && !node.directory.run(run)) co_return fail(stored->info.error());
   std::optional<RunEntry> entry;
   if (stored->info) entry = entry_of(std::move(*stored->info), {});
   co_return co_await take_epoch(node, members, run, std::move(stored->head), std::move(entry));
-}
-
-Task<Result<>> confirm_entry(Node& node, Members& members, RunRef known) {
-  const RunId& run = known->declaration.id;
-  const RunRef hint = node.directory.hint(run);
-  const KvTransaction same{.unchanged = {{keys::run(run), hint ? hint->modified : 0}}};
-  const Result<KvOutcome> outcome = co_await node.transact(same);
-  if (!outcome || !outcome->won)
-    co_return fail(Code::kUnavailable, "etcd has yet to confirm that the pool has {}", to_string(run));
-  const Result<> current = co_await look_up(node, members, run);
-  co_return current || is_removal(current.error()) ? Result<>() : current;
 }
 
 Task<Result<>> take_in(Node& node, Members& members, RunEntry stored) {
@@ -299,13 +280,6 @@ Task<> ask_for_own_ledgers(Node& node) {
     const Answer<WhichNameMe::Reply> answer = co_await answers;
     for (const RunEntry& run : answer.result.value_or(WhichNameMe::Reply())) node.directory.learn(run);
   }
-}
-
-Task<Result<>> replace_hint(Node& node, RunEntry run) {
-  const RunRef hint = node.directory.hint(run.declaration.id);
-  run.is_to_close = false;
-  run.modified = hint ? hint->modified : 0;
-  return put_hint(node, std::move(run));
 }
 
 Task<Result<>> post_hint(Node& node, RunId run) {

@@ -20,14 +20,11 @@ Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller);
 bool is_inherited(const Node& node, const Epoch& epoch);
 
 // On success the directory has the run, in an epoch that is no earlier than the store's. kConflict if another
-// pool has the run, and kClosed if it has been removed and its members have no votes to put aside. It then
+// pool has the run, and kClosed if its folder is away or outdated and it has no ledger to put away. It then
 // leaves the directory.
 Task<Result<>> look_up(Node& node, Members& members, RunId run);
 // The same for a run that has just been read from the store.
 Task<Result<>> take_in(Node& node, Members& members, RunEntry stored);
-// Before a job is refused for what the directory says of a run. This helper may be cut off, and etcd may be
-// from a backup. On success the entry is current, unless it has changed or left the directory.
-Task<Result<>> confirm_entry(Node& node, Members& members, RunRef known);
 
 // The answer has the runs whose ledgers name the asker, and of which etcd has yet to tell.
 struct WhichNameMe {
@@ -43,7 +40,6 @@ Task<> ask_for_own_ledgers(Node& node);
 // Makes etcd's hint name the directory's epoch, notes in it that the run is to be closed, or removes it. Each
 // succeeds if the hint has changed meanwhile.
 Task<Result<>> post_hint(Node& node, RunId run);
-Task<Result<>> replace_hint(Node& node, RunEntry run);  // Even by an epoch with a lower number.
 Task<Result<>> ask_to_close(Node& node, RunRef hint);
 Task<Result<>> remove_hint(Node& node, RunRef hint);
 

@@ -31,7 +31,6 @@ CopyEffect Member::handle(const MemberEvent& event, Done done) {
   const EventCases cases{
       [&](const CopyEvent& news) { effect = live(news, done); },
       [&](const is::Loaded& news) { load(*news.part, news.entry); },
-      [&](is::Followed news) { join_lives(name_.life, {.head = news.later->head}); },
       [&](is::Unlisted /*news*/) { distrust(); },
       [&](is::ReadFailed /*news*/) { notes_.suspect = true; },
       [&](is::RetryDue /*news*/) { retry_write(); },

@@ -57,6 +57,7 @@ class Member : public std::enable_shared_from_this<Member> {
   [[nodiscard]] const LedgerPart& name() const { return name_; }
   // The latest that it knows to be decided, or null.
   [[nodiscard]] const Epoch* decided() const;
+  [[nodiscard]] const Epoch& latest() const { return decided() != nullptr ? *decided() : epoch(); }
   // False for a tombstone, and for what a wiped member keeps of its promises.
   [[nodiscard]] bool holds_votes() const { return standing_ != Standing::kWiped && !life().is_over(); }
   [[nodiscard]] Standing standing() const { return standing_; }

@@ -11,7 +11,6 @@ namespace member_event {
 // clang-format off
 // Its helper and its disk.
 struct Loaded { const LedgerPart* part; Journal::EntryId entry; };  // That entry is in the journal.
-struct Followed { const CopyLife* later; };  // The journal also has that tombstone, of the same opening.
 struct Unlisted {};    // From now on it counts as restarted, and its promises are void.
 struct ReadFailed {};  // On the disk that has this copy.
 struct RetryDue {};    // If its last write failed, it writes its state again.
@@ -34,7 +33,7 @@ struct Told { HelperId fellow; };       // It has synced what has replaced this 
 struct Carried {};                      // So has a quorum of a later epoch's members.
 // clang-format on
 
-using Any = std::variant<CopyEvent, Loaded, Followed, Unlisted, ReadFailed, RetryDue, Wanted, Visited, Ended,
+using Any = std::variant<CopyEvent, Loaded, Unlisted, ReadFailed, RetryDue, Wanted, Visited, Ended,
                          Assembling, Stalled, Advanced, Watched, Copied, Recorded, Told, Carried>;
 
 }  // namespace member_event

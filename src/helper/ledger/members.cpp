@@ -4,7 +4,6 @@
 
 #include "common/async/side_by_side.hpp"
 #include "common/format/envelope.hpp"
-#include "helper/ledger/lineage.hpp"
 #include "helper/node/read_entry.hpp"
 
 namespace tp {
@@ -70,18 +69,10 @@ Task<> Members::recover() {
   co_await side_by_side(node_.loop, entries.size(), kReadsAtOnce, recover_one);
   node_.count("ledgers_recovered", members_.size());
   recovered_ = true;
-  // A backup may be from before an opening's parking. None of its tombstones may then teach.
-  for (const std::shared_ptr<Member>& last : all()) {
-    if (!latest_of(*last).parked()) continue;
-    for (const std::shared_ptr<Member>& other : of_run(last->run())) {
-      if (other->life().is_over() && latest_of(*other).shares_opening(latest_of(*last)))
-        other->handle(member_event::Followed{&last->life()});
-    }
-  }
   for (const std::shared_ptr<Member>& member : all()) {
     const Epoch* known = member->standing() != Standing::kIntact ? member->decided() : nullptr;
-    if (known != nullptr && (known->parked() || known->opening().is_resumption())) doubt(*member);
-    if (const RunRef entry = node_.directory.run(member->run())) go_by(member->run(), entry->ledger);
+    if (known != nullptr && known->is_of_earlier_release() && (known->parked() || known->opened > 1))
+      held_back_.emplace(member->run(), member->config());
   }
   for (const std::shared_ptr<Member>& member : all()) {
     if (member->standing() != Standing::kIntact) handle(member, copy_event::Stopped{});
@@ -162,7 +153,7 @@ Copies Members::of_run(const RunId& run) const {
   Copies found;
   for (auto it = members_.lower_bound({run, ConfigId{}}); it != members_.end() && it->first.first == run;
        ++it) {
-    if (is_whole(*it->second) && !doubted_.contains(it->first)) found.push_back(it->second);
+    if (is_whole(*it->second) && !held_back_.contains(it->first)) found.push_back(it->second);
   }
   return found;
 }
@@ -187,7 +178,7 @@ void Members::handle(const std::shared_ptr<Member>& member, const CopyEvent& eve
   if (member->life().stage == CopyStage::kGone && copy_of(member->run(), member->config()) == member) {
     constexpr size_t kMostDropped = 16'384;
     members_.erase({member->run(), member->config()});
-    doubted_.erase({member->run(), member->config()});
+    held_back_.erase({member->run(), member->config()});
     if (of_run(member->run()).empty()) recent_digests_.forget_latest(member->run());
     if (dropped_.insert(member->config()).second) dropped_by_age_.push_back(member->config());
     for (; dropped_.size() > kMostDropped; dropped_by_age_.pop_front())
@@ -196,58 +187,26 @@ void Members::handle(const std::shared_ptr<Member>& member, const CopyEvent& eve
   if (effect == CopyEffect::kChanged) notify(member->run());
 }
 
-void Members::doubt(const Member& copy) {
-  if (doubted_.emplace(copy.run(), copy.config()).second) notify(copy.run());
-}
-
-void Members::trust(const Member& copy) {
-  if (doubted_.erase({copy.run(), copy.config()}) > 0) notify(copy.run());
-}
-
-void Members::trust_those_fitting(const RunId& run, const Epoch& epoch) {
-  for (auto next = doubted_.lower_bound({run, ConfigId{}}); next != doubted_.end() && next->first == run;) {
-    if (const Member& copy = *members_.at(*next++); fits(copy, epoch)) trust(copy);
-  }
-}
-
-void Members::go_by(const RunId& run, const Epoch& epoch) {
-  for (const std::shared_ptr<Member>& copy : of_run(run)) {
-    if (fits(*copy, epoch)) continue;
-    // Its fellows may take it to have heard that its epoch is over, so it is no witness any more.
-    if (epoch.outranks(latest_of(*copy))) copy->handle(member_event::Unlisted{});
-    doubt(*copy);
-  }
-  trust_those_fitting(run, epoch);
-}
-
-Copies Members::doubted() const {
+Copies Members::held_back() const {
   Copies found;
-  for (const auto& name : doubted_) found.push_back(members_.at(name));
+  for (const auto& name : held_back_) found.push_back(members_.at(name));
   return found;
 }
 
-void Members::learn(const RunId& run, const Epoch& epoch) {
-  if (is_ruled_out(run, epoch)) return;
-  trust_those_fitting(run, epoch);
-  const copy_event::Learned event{epoch};
-  for (const std::shared_ptr<Member>& member : of_run(run)) {
-    if (fits(*member, event.epoch)) handle(member, event);
-  }
-  node_.directory.learn(run, event.epoch);
-  if (const RunRef entry = node_.directory.run(run); entry && entry->ledger.id == event.epoch.id)
-    go_by(run, entry->ledger);
+void Members::admit(const std::shared_ptr<Member>& copy) {
+  if (held_back_.erase({copy->run(), copy->config()}) > 0) notify(copy->run());
 }
 
-bool Members::is_ruled_out(const RunId& run, const Epoch& epoch) const {
-  const RunRef entry = node_.directory.run(run);
-  return entry && entry->ledger.rules_out(epoch);
+void Members::learn(const RunId& run, const Epoch& epoch) {
+  if (const std::shared_ptr<Member> named = copy_of(run, epoch.id)) admit(named);
+  const copy_event::Learned event{epoch};
+  for (const std::shared_ptr<Member>& member : of_run(run)) handle(member, event);
+  node_.directory.learn(run, event.epoch);
 }
 
 void Members::follow_directory(const RunId& run) {
   const RunRef entry = node_.directory.run(run);
-  // Its folder may now be restored from a backup, and its steps be saved anew.
   if (!entry) return recent_digests_.forget(run);
-  go_by(run, entry->ledger);
   for (const std::shared_ptr<Member>& member : of_run(run))
     handle(member, copy_event::Learned{entry->ledger});
 }

@@ -50,20 +50,15 @@ class Members {
   // a sealed one, and for every run after recovery.
   void observe(std::function<void(const RunId&)> observer) { observers_.push_back(std::move(observer)); }
 
-  // A run's folder may be restored from a backup, and its chain then go on with numbers that were used
-  // before. So a copy from another opening than the epoch that the pool goes by, or from the disk, is doubted
-  // until something shows its chain to be the run's. Meanwhile of_run() leaves it out: it teaches nobody, and
-  // keeps its votes.
-  void go_by(const RunId& run, const Epoch& epoch);
-  [[nodiscard]] Copies doubted() const;
-  void doubt(const Member& copy);
-  void trust(const Member& copy);
+  // A copy that an earlier release has left may be of an attempt that a restore abandoned
+  // (earlier_chains.hpp). Until the store or the pool shows that it is not, of_run() leaves it out: it
+  // teaches nobody, and keeps its votes.
+  [[nodiscard]] Copies held_back() const;
+  void admit(const std::shared_ptr<Member>& copy);
 
   [[nodiscard]] Instant started() const { return started_; }
 
  private:
-  [[nodiscard]] bool is_ruled_out(const RunId& run, const Epoch& epoch) const;
-  void trust_those_fitting(const RunId& run, const Epoch& epoch);
   Task<> recover();
   Task<> recover_entry(Journal::EntryId entry);
   Task<> retry_writes();
@@ -93,7 +88,7 @@ class Members {
 
   Node& node_;
   WatchedJournal journal_;
-  std::set<std::pair<RunId, ConfigId>> doubted_;
+  std::set<std::pair<RunId, ConfigId>> held_back_;
   Instant started_ = node_.loop.now();
   bool recovered_ = false;
   bool has_unread_entries_ = false;

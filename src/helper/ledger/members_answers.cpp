@@ -77,8 +77,6 @@ void Members::on_seal(const Seal& request, const Caller& caller) {
   learn(request.run, request.epoch);
   if (std::optional<Epoch> later = newest(request.run); later && later->outranks(request.epoch))
     return caller.reply(LedgerState{.newest = std::move(later)});
-  if (is_ruled_out(request.run, request.epoch) || (member && member->life().is_over()))
-    return caller.refuse({Code::kUnavailable, "the store has yet to show which copy of the run it has"});
   if (!member) member = add({request.run, request.epoch}, Standing::kWiped);
   handle(member, copy_event::Promise{request.ballot});
   LedgerState state = member->state(0);
@@ -137,10 +135,6 @@ void Members::on_install(const Install& request, const Caller& caller) {
       return caller.refuse(fit.error());
     }
     const LedgerPart& part = request.ledger;
-    // What it remembers from another opening may be of an abandoned attempt.
-    if (std::ranges::none_of(of_run(part.run),
-                             [&](auto& copy) { return copy->epoch().shares_opening(part.epoch); }))
-      recent_digests_.forget(part.run);
     const std::shared_ptr<Member> member = add(part, Standing::kIntact);
     member->handle(member_event::Loaded{&part, *entry});
     member->handle(member_event::Visited{&request.visits});
@@ -149,10 +143,6 @@ void Members::on_install(const Install& request, const Caller& caller) {
     if (request.run) node_.directory.learn(*request.run);
     if (const std::optional<Epoch> epoch = newest(part.run)) learn(part.run, *epoch);
     notify(part.run);
-    // What has ended an offer to open may be of an abandoned attempt. The store would then take the link.
-    if (member->life().is_over() && part.epoch.opened == part.epoch.number &&
-        part.epoch.opening().is_resumption())
-      return caller.refuse({Code::kUnavailable, "the helper knows of a later epoch"});
     caller.reply(NoReply{});
   };
   journal_.append({wrap(FileKind::kLedgerCopy, request.ledger)}, take);

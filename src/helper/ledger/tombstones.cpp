@@ -1,20 +1,11 @@
 #include "helper/ledger/tombstones.hpp"
 
 #include "helper/ledger/chain.hpp"
-#include "helper/ledger/lineage.hpp"
 
 namespace tp {
 namespace {
 
 constexpr Duration kTellingPatience = 1s;
-
-// A backup of etcd can name an epoch of an abandoned attempt, and helpers that have none of its votes then
-// hear of it. Aside, its link would pass for that of a ledger at work, and bar the folder that is in place.
-Result<> record_unless_abandoned(Store& store, const RunId& run, const Epoch& epoch) {
-  return lineage_of(store, run, epoch).and_then([&](Lineage lineage) {
-    return lineage == Lineage::kAbandoned ? Result<>() : record_epoch(store, run, epoch);
-  });
-}
 
 }  // namespace
 
@@ -50,14 +41,7 @@ bool awaits_silent_fellow(const Node& node, const Member& tombstone) {
 Task<Result<>> record_copies(Node& node, Members& members, RunId run) {
   const std::optional<Epoch> latest = members.newest_on_disk(run);
   if (!latest) co_return Result<>();
-  const auto is_witness = [&](const std::shared_ptr<Member>& copy) {
-    return latest_of(*copy).id == latest->id &&
-           (copy->standing() == Standing::kIntact ||
-            (copy->standing() != Standing::kWiped && copy->holds_votes()));
-  };
-  const bool is_hearsay = !latest->parked() && std::ranges::none_of(members.of_run(run), is_witness);
-  const Result<> recorded = co_await node.in_store(
-      Lane::kControl, is_hearsay ? record_unless_abandoned : record_epoch, run, *latest);
+  const Result<> recorded = co_await node.in_store(Lane::kControl, record_epoch, run, *latest);
   if (!recorded) co_return recorded;
   for (const std::shared_ptr<Member>& member : members.of_run(run))
     member->handle(member_event::Recorded{latest->number});
@@ -71,13 +55,7 @@ Task<Result<>> tell_fellows(Node& node, Members& members, RunId run) {
   const Epoch head = *members.newest(run);
   std::set<HelperId> names;
   for (const std::shared_ptr<Member>& tombstone : tombstones) {
-    for (const HelperEntry* fellow : untold_fellows(node, *tombstone)) {
-      names.insert(fellow->identity.id);
-      if (latest_of(*tombstone).shares_opening(head)) continue;
-      // Without the store, only an epoch of its own opening retires its copy.
-      const Decided notice{fellow->identity.id, run, latest_of(*tombstone), node.self.incarnation};
-      node.ask(fellow->identity.address, notice, kTellingPatience, Inbox<Answer<bool>>(node.loop));
-    }
+    for (const HelperEntry* fellow : untold_fellows(node, *tombstone)) names.insert(fellow->identity.id);
   }
   for (const Identity& member : head.members) {
     if (node.draining() && member.id != node.self.id) names.insert(member.id);

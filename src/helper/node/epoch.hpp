@@ -17,23 +17,8 @@ struct Identity {
   MSGPACK_DEFINE(id, incarnation, address, domain)
 };
 
-// The link that took a ledger out of the store. It is created in the run's folder itself, so it tells that
-// folder from the run's other copies, which have the same uid.
-struct Opening {
-  uint64_t number = 0;
-  ConfigId id{};
-  bool is_passed_on = false;  // Every epoch of it has the id. Under 0.3.0 only the first had.
-  auto operator<=>(const Opening&) const = default;
-  MSGPACK_DEFINE(number, id, is_passed_on)
-
-  // Before its first opening, a run has nothing to copy.
-  [[nodiscard]] bool is_resumption() const { return number > 1; }
-  [[nodiscard]] bool may_be(const Opening& other) const {
-    const bool is_untold =
-        (id == ConfigId{} || other.id == ConfigId{}) && !is_passed_on && !other.is_passed_on;
-    return number == other.number && (id == other.id || is_untold);
-  }
-};
+// Of a link's format. Up to version 2 the chain lay in the run's folder.
+constexpr uint16_t kLinkVersion = 3;
 
 // Stored as FileKind::kEpoch. Its first three fields are those of EpochLink. Epoch 0 is parked and empty.
 struct Epoch {
@@ -53,23 +38,21 @@ struct Epoch {
   // goes on from there.
   bool is_half_closed = false;
   ConfigId opened_id{};  // The id of the epoch `opened`. Release 0.3.0 left it out.
+  uint16_t version = 2;
+  // The rest is of epochs without members.
+  StepIndex published = 0;   // As in its snapshot.
+  bool was_away = false;     // The run's folder got no copy of that snapshot.
+  bool is_replaced = false;  // Closed by `tidepool restore`.
   MSGPACK_DEFINE(number, kind, snapshot, follows, opened, id, members, failures, pool, has_backlog, folder,
-                 is_half_closed, opened_id)
+                 is_half_closed, opened_id, version, published, was_away, is_replaced)
 
-  [[nodiscard]] Opening opening() const {
-    return {opened, opened == number ? id : opened_id, opened_id != ConfigId{}};
-  }
-  [[nodiscard]] bool shares_opening(const Epoch& other) const { return opening().may_be(other.opening()); }
-  // True if no chain can have both. A folder that is restored from a backup uses numbers again.
-  [[nodiscard]] bool rules_out(const Epoch& other) const {
-    return std::min(opened, other.opened) > 1 && !shares_opening(other) &&
-           std::max(opened, other.opened) <= std::min(number, other.number);
-  }
-  [[nodiscard]] bool outranks(const Epoch& other) const { return number > other.number && !rules_out(other); }
+  [[nodiscard]] bool is_of_earlier_release() const { return version < kLinkVersion; }
+  [[nodiscard]] bool outranks(const Epoch& other) const { return number > other.number; }
   [[nodiscard]] size_t names() const { return domains_to_bear(failures); }
   [[nodiscard]] size_t quorum() const { return quorum_to_bear(failures); }
-  // A pool of release 0.3.0 would misread the run's records, so it must not find the ledger.
-  [[nodiscard]] uint16_t format_version() const { return 2; }
+  // A pool of an earlier release would take the copy in the run's folder for the chain, so it must not read
+  // it.
+  [[nodiscard]] uint16_t format_version() const { return version; }
   [[nodiscard]] bool parked() const { return !has_members(kind); }
   [[nodiscard]] bool closed() const {
     return is_half_closed || kind == EpochKind::kClosing || kind == EpochKind::kClosed;

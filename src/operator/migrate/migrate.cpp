@@ -109,12 +109,20 @@ Result<> record(Store& store, const Request& request, const OldEtcd& etcd, const
   // A claim that is there already keeps other pools off too.
   const Result<> fenced = fence_off(store, plan.run, plan.finding.snapshot);
   if (!fenced && fenced.error().code != Code::kConflict && !is_damage(fenced.error())) return fenced;
+  snapshot.pool = later_release();
+  // They lie where an earlier release would have left them, and the chain goes on from there.
+  RunFolder folder(store, plan.run);
   return note_sources(store, plan.run, sources)
       .and_then([&] {
-        return epoch.parked() ? write_snapshot(store, plan.run, epoch.number, snapshot) : Result<>();
+        if (!epoch.parked()) return Result<>();
+        return folder
+            .create(layout::ledger(plan.run, epoch.number), {wrap(FileKind::kLedgerSnapshot, snapshot)})
+            .map([](bool /*is_first*/) {});
       })
       .and_then([&] { return mark_open(store, entry_of(*plan.info, epoch)); })
-      .and_then([&] { return record_link(store, plan.run, epoch, {}); });
+      .and_then(
+          [&] { return folder.put(layout::epoch(plan.run, epoch.number), {wrap(FileKind::kEpoch, epoch)}); })
+      .and_then([&] { return epoch.parked() ? record_epoch(store, plan.run, epoch) : Result<>(); });
 }
 
 Result<FolderContents> read_folders(const std::vector<HelperFolder>& folders) {

@@ -4,6 +4,8 @@
 
 #include "common/format/envelope.hpp"
 #include "helper/ledger/chain.hpp"
+#include "helper/ledger/chain_store.hpp"
+#include "helper/ledger/earlier_chains.hpp"
 #include "operator/migrate/store_traces.hpp"
 
 namespace tp::migrate {
@@ -120,7 +122,11 @@ class Planner {
       if (!first && !is_damage(first.error())) return fail(first.error());
       note_keeper(id, traces.copies, first && first->pool.id == request_.name.id);
       if (Result<> all = check_none_was_left_out(id, traces.copies); !all) return all;
-      return first && links->size() == 1 ? add_linked(info, std::move(traces), *first) : Result<>();
+      const Result<Epoch> head = ChainStore(store_, id).head();
+      if (!head) return fail(head.error());
+      return first && links->size() == 1 && head->number <= first->number
+                 ? add_linked(info, std::move(traces), *first)
+                 : Result<>();
     }
     const Result<bool> closed = has_file(store_, layout::closed(id));
     if (!closed || *closed) return closed.map([](bool /*closed*/) {});

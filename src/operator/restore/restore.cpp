@@ -84,7 +84,9 @@ Result<> write_ledger(const Run& copy, const LedgerSnapshot& ledger, bool is_clo
                    .kind = is_closed ? EpochKind::kClosed : EpochKind::kParked,
                    .snapshot = kFirstParking,
                    .id = ConfigId{static_cast<uint64_t>(id.uid)},
-                   .pool = pool};
+                   .pool = pool,
+                   .version = kLinkVersion,
+                   .published = ledger.published};
   return copy.store()
       .put(layout::ledger(id, link.snapshot), {wrap(FileKind::kLedgerSnapshot, ledger)})
       .and_then(
@@ -210,7 +212,7 @@ class Restorer {
   Result<> end_replaced() {
     const Result<> ended = find_replaced(store_, request_).map([](const auto& /*is_parked*/) {});
     return ended.and_then([&] { return extent_of(from_); }).and_then([&](const auto& extent) -> Result<> {
-      if (extent == extent_) return {};
+      if (extent == extent_) return replaced_ ? close_chain(store_, *replaced_) : Result<>();
       return fail(Code::kConflict, "the copy has changed meanwhile; repeat the command once it is complete");
     });
   }

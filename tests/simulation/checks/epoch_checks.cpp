@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "common/format/envelope.hpp"
+#include "helper/ledger/chain_store.hpp"
 
 namespace tp::sim {
 namespace {
@@ -11,6 +12,8 @@ struct OpenMark {
   RunId run;
   MSGPACK_DEFINE(run)
 };
+
+constexpr std::string_view kChains = ".ledgers/";
 
 bool is_temporary(const std::string& key) { return key.find("/.") != std::string::npos; }
 
@@ -69,8 +72,9 @@ void EpochChecks::on_durable(const std::string& key, const Buffer& bytes) {
   if (is_temporary(key)) return;
   if (const Result<OpenMark> mark = unwrap<OpenMark>(FileKind::kLeftRun, bytes.span()))
     marks_[key] = mark->run;
+  if (!key.starts_with(kChains)) return;
   for (const auto& [id, run] : history_.runs) {
-    if (folder_of(key) != layout::epoch_folder(history_.whole_id(id))) continue;
+    if (!ChainStore(history_.world.files, history_.whole_id(id)).number_of(key)) continue;
     const Epoch link = unwrap<Epoch>(FileKind::kEpoch, bytes.span()).value();
     stored_[id] = std::max(stored_[id], link.number);
     decide(history_.whole_id(id), link, "the store");
@@ -81,9 +85,7 @@ void EpochChecks::on_removed(const std::string& key) {
   if (is_temporary(key)) return;
   if (const auto mark = marks_.extract(key)) unfinished_run_stays_listed(mark.mapped());
   // An exclusive create would succeed a second time.
-  for (const auto& [id, run] : history_.runs)
-    scheduler_.require(folder_of(key) != layout::epoch_folder(history_.whole_id(id)), "links_stay",
-                       "{} is removed", key);
+  scheduler_.require(!key.starts_with(kChains), "links_stay", "{} is removed", key);
 }
 
 void EpochChecks::link_is_kept(const Site& site, const LedgerPart& tombstone, bool has_drained) {
@@ -125,8 +127,10 @@ void EpochChecks::only_a_stored_run_leaves(const std::string& key) {
       std::ranges::find_if(changes, [&](const KvChange& one) { return one.key == key && one.value; });
   const RunEntry last = deserialize<RunEntry>(bytes_of(put->value.value_or(""))).value();
   const RunId& id = last.declaration.id;
-  const Files& files = history_.world.files;
-  const bool is_stored = last.ledger.number == 0 || files.is_durable(layout::epoch(id, last.ledger.number));
+  Files& files = history_.world.files;
+  const bool is_stored =
+      last.ledger.number == 0 || (files.is_durable(ChainStore(files, id).link_key(last.ledger.number)) &&
+                                  files.is_durable(layout::epoch(id, last.ledger.number)));
   scheduler_.require(
       last.ledger.parked() && is_stored && (!last.closed() || files.is_durable(layout::closed(id))),
       "only_a_stored_run_leaves", "{} leaves before it is put away", to_string(id));
@@ -166,7 +170,7 @@ void EpochChecks::on_reply(const Site& from, const Frame& request, const Frame& 
 // Members that are too few for a quorum decide only beside a vacancy or a forgotten fellow.
 bool EpochChecks::has_its_judge(const RunId& run, const Epoch& from, const Epoch& next) const {
   if (from.parked() || next.number != from.number + 1)
-    return history_.world.files.is_durable(layout::epoch(run, next.number));
+    return history_.world.files.is_durable(ChainStore(history_.world.files, run).link_key(next.number));
   const auto ballots = accepts_.find(from.id);
   return ballots != accepts_.end() && std::ranges::any_of(ballots->second, [&](const auto& ballot) {
            const Accepts& accepts = ballot.second;

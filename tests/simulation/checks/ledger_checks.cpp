@@ -2,6 +2,7 @@
 
 #include "common/format/envelope.hpp"
 #include "helper/ledger/chain.hpp"
+#include "helper/ledger/chain_store.hpp"
 
 namespace tp::sim {
 
@@ -177,8 +178,9 @@ void LedgerChecks::on_epoch(const RunId& run, const Epoch& next) {
 std::vector<LedgerPart> LedgerChecks::starts_of(const RunId& run, const Epoch& epoch) {
   Files& files = history_.world.files;
   if (epoch.parked()) {
-    if (!scheduler_.require(epoch.snapshot == 0 || files.is_durable(layout::ledger(run, epoch.snapshot)),
-                            "handover_keeps_decisions", "the snapshot of {} is not durable", to_string(run)))
+    if (!scheduler_.require(
+            epoch.snapshot == 0 || files.is_durable(ChainStore(files, run).snapshot_key(epoch.snapshot)),
+            "handover_keeps_decisions", "the snapshot of {} is not durable", to_string(run)))
       return {};
     const MergedLedger parked = read_snapshot(files, run, epoch.snapshot).value();
     only_destroyed_blocks_are_lost(run, parked.published, parked.problem);
