@@ -7,7 +7,7 @@ import signal
 import time
 
 import tidepool
-from cli.test_folder_identity import cluster, leave_half_built, point_at, send  # noqa: F401
+from cli.test_folder_identity import cluster, point_at, send  # noqa: F401
 from cli.test_killed_release import OLD, as_if_moved, killed, resumed, unpacked  # noqa: F401
 from open_bugs.expecting import expect, open_bug
 from support.cluster import SEEDS, Cluster
@@ -24,16 +24,6 @@ def starts(cluster, name):  # noqa: F811
 
 def migrates(cluster, folders):  # noqa: F811
     return cluster.run("migrate", *(folders.dir / name for name in OLD), check=False).returncode == 0
-
-
-@open_bug("it looks like a store that was restored from a backup")
-def test_a_killed_pool_gives_no_block_to_an_old_copy_of_its_store(cluster, tmp_path):  # noqa: F811
-    old = shutil.copytree(cluster.store, tmp_path / "old")
-    leave_half_built(cluster)
-    cluster.store.rename(tmp_path / "real")
-    old.rename(cluster.store)
-    cluster.drain(*[name for name in SEEDS if starts(cluster, name)])
-    expect(not any(cluster.store.rglob("*.pack")), "the only copies to stay out of it")
 
 
 @open_bug("it looks like a pool that has moved")

@@ -25,6 +25,7 @@ enum class FileKind : uint8_t {
   kLedgerCopy = 16,
   kEpoch = 17,
   kMigration = 18,
+  kStoreCount = 19,
   kPartSum = 24,
   kStepIndex = 25,
   kAttributes = 26,

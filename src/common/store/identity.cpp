@@ -117,7 +117,8 @@ class SameBucket final : public ForwardingStore {
     if (id_.empty()) id_ = found->id;
     if (id_ != found->id) {
       return fail(Code::kUnavailable, "cannot reach the store: {}; is its server's volume mounted?",
-                  found->id.empty() ? "the bucket has lost its marker" : "another store has taken its place");
+                  found->id.empty() ? fmt::format("the bucket has lost its marker ({})", kMarkerAdvice)
+                                    : "another store has taken its place");
     }
     has_failed_ = false;
     if (!id_.empty()) trusted_until_ = std::chrono::steady_clock::now() + std::chrono::seconds(1);

@@ -6,6 +6,9 @@
 
 namespace tp {
 
+// A lifecycle rule or a purge takes the marker first, since it is the oldest file.
+constexpr const char* kMarkerAdvice = "if that file was deleted, `tidepool take-over` puts it back";
+
 std::string draw_store_id();
 // Empty if it has none yet.
 Result<std::string> read_store_id(Store& part);

@@ -64,7 +64,8 @@ Result<Descriptor> StoreRoot::open() {
     if (!is_same) return away(fmt::format("{}: {}", kStoreMarker, is_same.error().message()));
     if (!*is_same) return away("another store has taken its place");
   } else if (was_marked || !is_absent(marker.error())) {
-    return away(fmt::format("{}: {}", kStoreMarker, marker.error().message()));
+    const std::string advice = is_absent(marker.error()) ? fmt::format(" ({})", kMarkerAdvice) : "";
+    return away(fmt::format("{}: {}{}", kStoreMarker, marker.error().message(), advice));
   } else if (!may_be_new && !is_copy(*root)) {
     return away(fmt::format("that folder has neither a simulation nor the file {}", kStoreMarker));
   }

@@ -6,7 +6,14 @@ namespace tp {
 
 Result<Store*> StoreGate::target() const {
   if (open_) return &store_;
+  const std::scoped_lock lock(mutex_);
+  if (!trouble_.empty()) return fail(Code::kUnavailable, "{}", trouble_);
   return fail(Code::kUnavailable, "this helper has yet to show another that they have the same store");
+}
+
+void StoreGate::set_trouble(std::string trouble) {
+  const std::scoped_lock lock(mutex_);
+  trouble_ = std::move(trouble);
 }
 
 void StoreGate::follow(const RunId& run, RunRef entry) {

@@ -17,6 +17,8 @@ class StoreGate final : public ForwardingStore {
   explicit StoreGate(Store& store) : store_(store) {}
 
   void set_open(bool open) { open_ = open; }
+  // Why the store cannot be proved, if that is known.
+  void set_trouble(std::string trouble);
   [[nodiscard]] Store& behind() const { return store_; }
   // Spares check_copy() a look at the chain, for each write, while the pool has the run. Null once it has
   // not.
@@ -28,7 +30,8 @@ class StoreGate final : public ForwardingStore {
 
   Store& store_;
   std::atomic<bool> open_ = false;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  std::string trouble_;
   std::map<RunId, RunRef> runs_;
 };
 

@@ -224,6 +224,7 @@ Task<> StoreProof::keep_proved() {
 Task<> StoreProof::attempt() {
   const uint64_t file = node_.loop.random();
   const Result<> left = co_await write(file);
+  workers_.gate().set_trouble(left ? "" : left.error().message);
   const HelperEntry anchor = node_.directory.anchor();
   Verdict verdict;
   if (left) verdict = co_await show(file);

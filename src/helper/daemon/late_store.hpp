@@ -1,7 +1,8 @@
 // A helper's store, which may be down when the helper starts. Until it has been opened and checked, every
-// call fails as in an outage.
+// call fails as in an outage. It also does while the store is an older copy, by the count that this keeps.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -24,12 +25,16 @@ class LateStore final : public ForwardingStore {
   // The tokens that it had as revoked when it was opened. Nothing until then.
   [[nodiscard]] std::optional<TokenIds> revoked() const;
   // Ties the helper's folder to this store, which must have been opened.
-  [[nodiscard]] Result<> remember() const;
+  [[nodiscard]] Result<> remember();
   // This one call also works in a store that takes no write, and so cannot be checked.
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
+  Result<> put(const std::string& key, const Buffers& contents) override;
+  Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override;
+  Result<bool> create_agreed(const std::string& key, const Buffers& contents) override;
 
  private:
   void keep_trying(const std::stop_token& stop);
+  void keep_counting(const std::stop_token& stop, Store& store);
   [[nodiscard]] Result<Store*> target() const override;
 
   const PoolFile pool_;
@@ -39,6 +44,9 @@ class LateStore final : public ForwardingStore {
   std::optional<Result<std::unique_ptr<Store>>> outcome_;  // Of the last try.
   std::optional<TokenIds> revoked_;
   std::string identity_;
+  std::optional<Error> lapse_;  // Since it was opened.
+  bool is_tied_anew_ = false;
+  std::atomic<bool> has_written_ = false;  // Since the count last rose.
   std::jthread opener_;
 };
 

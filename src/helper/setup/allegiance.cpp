@@ -2,12 +2,11 @@
 
 #include <fmt/ranges.h>
 
-#include "common/base/serial.hpp"
-#include "common/pool/private_file.hpp"
 #include "common/store/identity.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/open.hpp"
 #include "common/store/original.hpp"
+#include "helper/setup/folder_notes.hpp"
 
 namespace tp {
 namespace {
@@ -28,24 +27,6 @@ struct ServedStore {
   std::string folder;  // Where the helper's own was then.
   MSGPACK_DEFINE(identity, location, folder)
 };
-
-template <class Note>
-Result<std::optional<Note>> read_note(const fs::path& folder) {
-  const Result<std::string> text = read_small_file(folder / Note::kFile);
-  if (!text && text.error().code == Code::kNotFound) return std::nullopt;
-  if (!text) return fail(text.error());
-  Result<Note> note = deserialize<Note>(bytes_of(*text));
-  if (note) return std::move(*note);
-  return fail(Code::kInvalid, "{} is damaged; make sure of the pool file, and then delete it",
-              (folder / Note::kFile).string());
-}
-
-template <class Note>
-Result<> write_note(const fs::path& folder, const Note& note) {
-  const std::string text = serialize(note);
-  if (read_small_file(folder / Note::kFile) == text) return {};
-  return write_private_file(folder / Note::kFile, text);
-}
 
 ServedPool note_of(const PoolFile& pool) {
   return {derive_pool_id(pool.credentials.key, pool.etcd_prefix),
@@ -118,14 +99,13 @@ Result<> remember_store(const fs::path& folder, const std::string& location, con
   return write_note(folder, ServedStore{identity, location, folder.string()});
 }
 
+bool serves_a_store(const fs::path& folder) {
+  std::error_code unknown;
+  return fs::exists(folder / ServedStore::kFile, unknown) || unknown;
+}
+
 Result<> release_folder(const fs::path& folder) {
-  for (const char* file : {ServedPool::kFile, ServedStore::kFile}) {
-    std::error_code error;
-    fs::remove(folder / file, error);
-    if (error)
-      return fail(Code::kUnavailable, "cannot remove {}: {}", (folder / file).string(), error.message());
-  }
-  return {};
+  return remove_note(folder / ServedPool::kFile).and_then([&] { return remove_note(folder / ServedStore::kFile); });
 }
 
 }  // namespace tp

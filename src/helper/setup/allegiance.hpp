@@ -19,6 +19,8 @@ Result<std::string> identify_store(Store& store);
 Result<> remember_store(const std::filesystem::path& folder, const std::string& location,
                         const std::string& identity);
 
+// False only if the folder is known to hold nothing for any store.
+bool serves_a_store(const std::filesystem::path& folder);
 // For a folder that holds nothing any more.
 Result<> release_folder(const std::filesystem::path& folder);
 

@@ -6,6 +6,7 @@
 #include "common/store/marker.hpp"
 #include "common/store/open.hpp"
 #include "helper/setup/allegiance.hpp"
+#include "helper/setup/store_counter.hpp"
 
 namespace tp {
 namespace {
@@ -30,7 +31,11 @@ EtcdConfig etcd_config(const PoolFile& pool) {
 
 Result<> check_store(const PoolFile& pool, StoreAge age) {
   return open_store(pool.store, age)
-      .and_then([](const std::unique_ptr<Store>& store) { return check_and_mark(*store, kOperatorsRaces); })
+      .and_then([&](const std::unique_ptr<Store>& store) {
+        return (age == StoreAge::kMustExist ? check_marker_is_not_lost(*store) : Result<>()).and_then([&] {
+          return check_and_mark(*store, kOperatorsRaces);
+        });
+      })
       .map_error(std::bind_front(unusable_store, pool.store));
 }
 
@@ -46,7 +51,9 @@ Result<std::unique_ptr<Store>> open_checked_store(const PoolFile& pool, const st
       .and_then([&](std::unique_ptr<Store> store) {
         const std::vector<Store*> parts = store->parts();
         Store& part = *parts[std::random_device()() % parts.size()];
-        return check_folders_store(folder, pool.store, *store)
+        return check_marker_is_not_lost(*store)
+            .and_then([&] { return check_folders_store(folder, pool.store, *store); })
+            .and_then([&] { return check_count(folder, pool, *store); })
             .and_then([&] { return check_and_mark(part, 1); })
             .map([&] { return std::move(store); });
       })

@@ -1,3 +1,4 @@
+#include "helper/setup/store_counter.hpp"
 #include "operator/local/local_pool.hpp"
 
 #include <fcntl.h>
@@ -113,6 +114,9 @@ Result<> configure(PoolFolder& folder, const UpOptions& options) {
   if (!options.store.empty() &&
       fs::weakly_canonical(options.store + "/.") != fs::weakly_canonical(pool->store + "/."))
     return fail(Code::kConflict, "this pool's store is {}, and cannot be changed", pool->store);
+  // Any trouble with the store shows in the check.
+  if (used && put_marker_back(*pool, false).value_or(false))
+    fmt::print(stderr, "The store had lost its marker, and has it again.\n");
   if (Result<> usable = check_store(*pool, used ? StoreAge::kMustExist : StoreAge::kMayBeNew); !usable) {
     // It may be full, and only a running pool can close the run that fills it. Helpers check it for
     // themselves.

@@ -1,0 +1,171 @@
+#include "helper/setup/store_counter.hpp"
+
+#include <set>
+
+#include "common/format/layout.hpp"
+#include "common/store/identity.hpp"
+#include "common/store/keys.hpp"
+#include "common/store/marker.hpp"
+#include "common/store/open.hpp"
+#include "common/store/results.hpp"
+#include "common/store/store_root.hpp"
+#include "helper/setup/allegiance.hpp"
+#include "helper/setup/folder_notes.hpp"
+
+namespace tp {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kCounters = ".pools/counters";
+constexpr const char* kTakeOvers = ".pools/take-overs";
+
+struct NotedCount {
+  static constexpr const char* kFile = "count";
+  std::string name = random_name();
+  uint64_t count = 0;
+  std::set<std::string> take_overs;  // Those that the store had by then.
+  MSGPACK_DEFINE(name, count, take_overs)
+
+  [[nodiscard]] std::string key() const { return fmt::format("{}/{}-{:012}", kCounters, name, count); }
+};
+
+struct StoredCount {
+  std::string pool;
+  std::string identity;
+  MSGPACK_DEFINE(pool, identity)
+};
+
+std::string id_of(const PoolFile& pool) { return derive_pool_id(pool.credentials.key, pool.etcd_prefix); }
+
+// What follows `stem` and a dash, in the names of the folder's files.
+Result<std::set<std::string>> list_suffixes(Store& store, const char* folder, const std::string& stem) {
+  return store.list(folder).map([&](const std::vector<StoreEntry>& files) {
+    std::set<std::string> suffixes;
+    for (const StoreEntry& file : files) {
+      if (file.is_file_ending("") && file.name.starts_with(stem + '-'))
+        suffixes.insert(file.name.substr(stem.size() + 1));
+    }
+    return suffixes;
+  });
+}
+
+// The store's count may be higher than the noted one, if the folder is on an old disk.
+Result<uint64_t> read_count(Store& store, const NotedCount& noted) {
+  const Result<bool> is_same = has_file(store, noted.key());
+  if (is_same != false) return is_same.map([&](bool /*it_is*/) { return noted.count; });
+  return list_suffixes(store, kCounters, noted.name).map([](const std::set<std::string>& counts) {
+    return counts.empty() ? 0 : layout::number_in(*counts.rbegin()).value_or(0);
+  });
+}
+
+// That of any count of this pool, or with no `pool` of any. Empty if there is none.
+Result<std::string> recall_identity(Store& store, const std::string& pool) {
+  const Result<std::vector<StoreEntry>> files = store.list(kCounters);
+  if (!files) return fail(files.error());
+  for (const StoreEntry& file : *files) {
+    if (!file.is_file_ending("")) continue;
+    const Result<StoredCount> count =
+        store.read_all(fmt::format("{}/{}", kCounters, file.name)).and_then([](const Buffer& bytes) {
+          return unwrap<StoredCount>(FileKind::kStoreCount, bytes.span());
+        });
+    if (!count && !is_damage(count.error())) return fail(count.error());
+    if (count && (pool.empty() || count->pool == pool)) return count->identity;
+  }
+  return std::string();
+}
+
+}  // namespace
+
+Result<bool> has_count(const fs::path& folder, const PoolFile& pool, Store& store) {
+  if (!serves_a_store(folder)) return remove_note(folder / NotedCount::kFile).map([] { return true; });
+  const Result<std::optional<NotedCount>> note = read_note<NotedCount>(folder);
+  if (!note || !*note) return note.map([](const auto& /*none*/) { return true; });
+  const NotedCount& noted = **note;
+  const Result<uint64_t> count = read_count(store, noted);
+  if (!count || *count >= noted.count) return count.map([](uint64_t /*high_enough*/) { return true; });
+  return list_suffixes(store, kTakeOvers, id_of(pool)).map([&](const std::set<std::string>& take_overs) {
+    return !std::ranges::includes(noted.take_overs, take_overs);
+  });
+}
+
+Error older_copy_error(const fs::path& folder) {
+  return {Code::kUnavailable,
+          fmt::format("the store is an older copy of the one that {} holds blocks for. Put that one back, or go "
+                      "on with this one by `tidepool take-over`",
+                      folder.string())};
+}
+
+Result<> check_count(const fs::path& folder, const PoolFile& pool, Store& store) {
+  return has_count(folder, pool, store).and_then([&](bool has) {
+    return has ? Result<>() : fail(older_copy_error(folder));
+  });
+}
+
+Result<> advance_count(const fs::path& folder, const PoolFile& pool, Store& store, const std::string& identity) {
+  if (!serves_a_store(folder)) return {};
+  const Result<std::optional<NotedCount>> note = read_note<NotedCount>(folder);
+  if (!note) return fail(note.error());
+  NotedCount last = note->value_or(NotedCount());
+  NotedCount next = last;
+  const Result<uint64_t> count = *note ? read_count(store, last) : 0;
+  if (!count) return fail(count.error());
+  Result<std::set<std::string>> take_overs = list_suffixes(store, kTakeOvers, id_of(pool));
+  if (!take_overs) return fail(take_overs.error());
+  next.take_overs.merge(*take_overs);
+  next.count = std::max(last.count, *count) + 1;
+  last.count = *count;
+  // Every writer of a key writes the same, and none is written again after its removal.
+  return store.put(next.key(), {wrap(FileKind::kStoreCount, StoredCount{id_of(pool), identity})})
+      .and_then([&] { return write_note(folder, next); })
+      .and_then([&] { return last.count > 0 ? store.remove(last.key()) : Result<>(); });
+}
+
+Result<> check_marker_is_not_lost(Store& store) {
+  for (Store* part : store.parts()) {
+    const Result<std::string> id = read_store_id(*part);
+    if (!id) return fail(id.error());
+    const Result<std::string> former = id->empty() ? recall_identity(store, "") : std::string();
+    if (!former) return fail(former.error());
+    if (!former->empty())
+      return fail(Code::kUnavailable, "it has lost its id, which was in {}; {}", kStoreMarker, kMarkerAdvice);
+  }
+  return {};
+}
+
+Result<bool> put_marker_back(const PoolFile& pool, bool replaces) {
+  const Result<std::unique_ptr<Store>> store = open_store(pool.store, StoreAge::kMayBeNew);
+  if (!store) return fail(store.error());
+  const Result<std::string> identity = recall_identity(**store, id_of(pool));
+  if (!identity) return fail(identity.error());
+  const std::vector<Store*> parts = (*store)->parts();
+  const std::vector<std::string_view> ids = split(*identity, '|');  // The last is empty.
+  bool is_put = false;
+  for (size_t i = 0; ids.size() == parts.size() + 1 && i < parts.size(); ++i) {
+    const Result<std::string> id = read_store_id(*parts[i]);
+    if (!id) return fail(id.error());
+    if (*id == ids[i] || (!id->empty() && !replaces)) continue;
+    // An empty mount point must not pass for a shard.
+    const Result<bool> is_there = parts[i]->list("").map([](const auto& files) { return !files.empty(); });
+    const Result<> put = is_there.and_then([&](bool it_is) -> Result<> {
+      if (!it_is) return fail(Code::kUnavailable, "shard {} is empty; is it mounted?", i + 1);
+      return parts[i]->put(kStoreMarker, {Buffer(std::string(ids[i]))});
+    });
+    if (!put) return fail(put.error());
+    is_put = true;
+  }
+  return is_put;
+}
+
+Result<bool> take_over_store(const PoolFile& pool) {
+  const Result<bool> is_put = put_marker_back(pool, true);
+  if (!is_put) return is_put;
+  return open_store(pool.store, StoreAge::kMustExist).and_then([&](const std::unique_ptr<Store>& store) {
+    return check_marker_is_not_lost(*store)
+        .and_then([&] { return mark_store(*store); })
+        .and_then([&] { return store->put(fmt::format("{}/{}-{}", kTakeOvers, id_of(pool), random_name()), {}); })
+        .map([&] { return *is_put; });
+  });
+}
+
+}  // namespace tp

@@ -1,0 +1,34 @@
+// An old copy of a store has its id, and may be at its place: after a restore, or under a mount that is away. A
+// helper would give it the only copies of blocks, and take the runs that it lacks for removed. So each helper
+// keeps a rising count in the store, and notes it in its folder. A store with a lower count is such a copy, and
+// only the operator can say that the pool is to go on with it. These calls block.
+//
+//   .pools/counters/FOLDER-COUNT    [pool, the store's ids]; FOLDER is drawn by a helper's folder
+//   .pools/take-overs/POOL-RANDOM   (empty)
+#pragma once
+
+#include "common/pool/pool_file.hpp"
+#include "common/store/store.hpp"
+
+namespace tp {
+
+// False if the store lacks the count that the folder has noted, and has not been taken over since. A folder
+// that holds nothing for any store forgets its count.
+Result<bool> has_count(const std::filesystem::path& folder, const PoolFile& pool, Store& store);
+Error older_copy_error(const std::filesystem::path& folder);
+// The same, but with that error for false.
+Result<> check_count(const std::filesystem::path& folder, const PoolFile& pool, Store& store);
+// Raises it, first in the store. Call it only after check_count(). `identity` is from identify_store().
+Result<> advance_count(const std::filesystem::path& folder, const PoolFile& pool, Store& store,
+                       const std::string& identity);
+
+// kUnavailable if the store has lost its id, which helpers' folders may still name. It must not get a new one.
+Result<> check_marker_is_not_lost(Store& store);
+// Puts back the id that this pool's counts show, where the store has none or, with `replaces`, another. True
+// if it did.
+Result<bool> put_marker_back(const PoolFile& pool, bool replaces);
+
+// The operator's word that the store, as it is now, is the pool's. True if that put its marker back.
+Result<bool> take_over_store(const PoolFile& pool);
+
+}  // namespace tp
