@@ -43,6 +43,7 @@ The chain also has the declaration. A ledger can therefore move and park while b
 ## Checks
 
 `tests/model/restores.pml` holds, and breaks without each of its seven rules. `tests/ledger/chain_test.cpp` tries every earlier backup, and the chains of earlier releases.
+`simulate --histories` holds requests up past a rename or a restore. It found one bug in the first version: an opener that had looked at a name just before a restore took the restored run for new, and began a chain over its past. The first link's driver now lists the folder's links too.
 
 ## Cost
 

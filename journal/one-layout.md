@@ -57,8 +57,7 @@ Files of earlier releases' runs stay where the hash of their whole key put them.
 
 | Key | Holds |
 |---|---|
-| `.pools/POOL/generations/N` | `[store id, random id]`. Only `init` and `take-over` create one, exclusively, and the highest counts |
-| `.pools/POOL/counters/N/HELPER-COUNT` | Empty. A helper of generation N creates the next before it notes the count in its folder, and then removes its last. A store that lacks a helper's count is an older copy |
+| `.pools/counters/`, `.pools/take-overs/` | [Helpers' counts](counts-in-the-store.md), which show an older copy of the store, and the operator's word to go on with one |
 | `.users/USER/runs/UID` | `[run]`: the user has this run |
 | A manifest's eighth field | The bytes that the run has added, up to and with this step |
 | `deleted-FROM-TO` | `[bytes freed in the run so far]`, or empty. One file stands for a range of steps |

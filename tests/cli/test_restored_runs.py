@@ -1,4 +1,4 @@
-"""A run that is restored in place uses the numbers of an abandoned attempt, which the pool may remember."""
+"""A run is restored in place, while the pool may still remember the attempt that is abandoned."""
 
 import contextlib
 import errno
@@ -66,9 +66,14 @@ def back_up(cluster):
     shutil.copytree(cluster.store / "jet/r", cluster.dir / "backup", ignore=shutil.ignore_patterns(".*"))
 
 
-def restore(cluster):
+def put_backup_in_place(cluster):
     (cluster.store / "jet/r").rename(cluster.dir / "abandoned")
     (cluster.dir / "backup").rename(cluster.store / "jet/r")
+
+
+def restore(cluster):
+    put_backup_in_place(cluster)
+    cluster.run("restore", "jet", "--run", "r")
 
 
 def crash(cluster, name):
@@ -87,7 +92,7 @@ def test_a_backup_of_etcd_from_the_abandoned_attempt_costs_no_block(cluster, job
         member = ledger(cluster)[0]
         crash(cluster, member)
         cluster.start(member)
-        wait_until(RunPaths(cluster.store, "jet", "r").epoch(2 * jobs + 2).exists, what="a handover")
+        wait_until(lambda: len(RunPaths(cluster.store, "jet", "r").links()) > 2 * jobs + 1, what="a handover")
         save(run, jobs + 1)
         backup = cluster.back_up()
     let_leave(cluster)
@@ -135,9 +140,10 @@ def test_its_members_restart_while_the_folder_is_away(cluster):
         save(run, 2)
         cluster.kill()
     paths = RunPaths(cluster.store, "jet", "r")
+    links = len(paths.links())
     away = paths.home.rename(cluster.dir / "away")
     cluster.start(*HELPERS)
-    wait_until(lambda: any(paths.set_aside(paths.epochs).glob("*")), what="a link that is aside")
+    wait_until(lambda: len(paths.links()) > links, what="the ledger to move without its folder")
     away.rename(cluster.store / "jet/r")
     let_leave(cluster)
     with job(cluster) as run:
@@ -147,19 +153,18 @@ def test_its_members_restart_while_the_folder_is_away(cluster):
 
 def test_a_crashed_member_restarts_before_the_run_is_opened(cluster):
     member = abandon_beside(cluster, signal.SIGKILL)
-    cluster.shim.set(Call.OPEN, RunPattern(name="jet", run="r").epochs)  # It only counts.
+    cluster.shim.set(Call.OPEN, ".ledgers")  # It only counts.
     cluster.start(member)
     cluster.shim.await_strike()
     run_job(cluster, 1)
     assert_published(cluster.store, [0, 1])
 
 
-def test_a_run_that_is_restored_as_it_was_while_open_gets_no_later_link(cluster):
+def test_a_run_that_is_restored_as_it_was_while_open_needs_no_forget(cluster):
     with job(cluster) as run:
         save(run, 0)
         assert_published(cluster.store, [0])
         back_up(cluster)
-        members = ledger(cluster)
         cluster.shim.clear()
         run.finish(0)
     let_leave(cluster)
@@ -167,11 +172,24 @@ def test_a_run_that_is_restored_as_it_was_while_open_gets_no_later_link(cluster)
     restore(cluster)
     cluster.start(*HELPERS)
     with job(cluster) as run:
-        for member in members:  # The helper that is asked may have yet to hear of the run.
-            wait_until(lambda: cluster.run("forget", member, check=False).returncode == 0)
         save(run, 1)
     assert_published(cluster.store, [0, 1])
-    assert not {2, 3} & {int(link.name) for link in RunPaths(cluster.store, "jet", "r").epochs.glob("0*")}
+
+
+def test_a_backup_is_read_only_until_it_is_restored(cluster):
+    run_job(cluster, 0)
+    back_up(cluster)
+    run_job(cluster, 1)
+    put_backup_in_place(cluster)
+    files = sorted(cluster.store.glob("jet/r/**/*"))
+    with pytest.raises(tidepool.Conflict, match="`tidepool restore`"), job(cluster):
+        pass
+    assert "`tidepool restore`" in cluster.run("close", "jet", "--run", "r", check=False).stderr
+    assert_published(cluster.store, [0])
+    assert sorted(cluster.store.glob("jet/r/**/*")) == files
+    cluster.run("restore", "jet", "--run", "r")
+    run_job(cluster, 1)
+    assert_published(cluster.store, [0, 1])
 
 
 def save_other_values(run, step):

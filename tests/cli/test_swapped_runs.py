@@ -147,6 +147,7 @@ def test_a_helper_that_knows_an_abandoned_attempt_leaves_a_restored_run_alone(ma
     let_leave()
     shutil.rmtree(home)
     (tmp_path / "backup").rename(home)
+    pool.run("restore", "jet", "--run", "r")
     with job(pool, "r") as sim:
         send(sim, [1], [0])
         send(sim, [2])

@@ -136,7 +136,7 @@ def test_a_store_that_is_away_shows_even_if_nothing_runs(pool, browser):
         aside.rename(pool.store)
         await_health(pool, dashboard, browser)
         assert_marked_in_every_chart(browser)
-    assert sorted(os.listdir(pool.store)) == [".ballast", ".tidepool-store"]
+    assert sorted(set(os.listdir(pool.store)) - {".pools"}) == [".ballast", ".tidepool-store"]
 
 
 @pytest.mark.parametrize("fault, words",

@@ -217,7 +217,7 @@ def test_a_run_with_a_lost_block_can_be_closed_after_down_and_up(make_pool, conn
     pool.down()
 
 
-def test_forget_frees_a_run_that_is_restored_as_it_was_while_open(make_pool, tmp_path):
+def test_a_run_that_is_restored_as_it_was_while_open_goes_on(make_pool, tmp_path):
     pool = make_pool(3, "--idle-time", 2)
     run = open_run(pool.file, run="r")
     save(run, 0)
@@ -227,10 +227,8 @@ def test_forget_frees_a_run_that_is_restored_as_it_was_while_open(make_pool, tmp
     wait_until(lambda: not pool.status()["simulations"], 60, "the run to leave the pool")
     (pool.store / "jet/r").rename(tmp_path / "finished")
     (tmp_path / "backup").rename(pool.store / "jet/r")
-    run = open_run(pool.file, run="r")
-    for helper in pool.ledger("jet"):
-        pool.run("forget", helper, check=False)  # The third is one too many.
-    save(run, 1)
+    pool.run("restore", "jet", "--run", "r")
+    save(open_run(pool.file, run="r"), 1)
     assert_published(pool.store, [0, 1])
     assert "alive" in pool.refusal("forget", pool.ledger("jet")[0])
     pool.down()

@@ -46,6 +46,7 @@ def test_a_member_that_is_cut_off_does_not_refuse_a_restored_run(make_drill, tmp
     let_leave()
     home.rename(tmp_path / "abandoned")
     (tmp_path / "backup").rename(home)
+    site.run("restore", "jet", "--run", "r")
 
     site.network.cut(job_host, others=hosts)
     stale.shim.set(Call.OPEN, RunPattern(name="jet", run="r").epochs)  # It only counts.

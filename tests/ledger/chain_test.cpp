@@ -234,6 +234,16 @@ TEST_F(Chain, AnIdleFolderGoesOnUnderAnotherNameAndThenUnderItsOwnAgain) {
   EXPECT_NE(create_epoch(files, before, late).value().id, late.id);
 }
 
+TEST_F(Chain, AnOpenerThatTakesAFolderForNewBeginsNoChainOverItsPast) {
+  const RunEntry unopened = run;
+  const Epoch late = next(EpochKind::kOpen, first);
+  resume();
+  put_away(EpochKind::kParked, {.blocks = {{0, 1}}});
+  replace(".ledgers", {});
+  EXPECT_EQ(create_epoch(files, unopened, late).value().id, run.ledger.id);
+  EXPECT_EQ(recall_run(files, id, first).value().ledger.id, run.ledger.id);
+}
+
 TEST_F(Chain, ACopyThatHasGoneOnElsewhereDoesNotPassForTheFolder) {
   resume();
   put_away(EpochKind::kParked);

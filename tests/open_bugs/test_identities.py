@@ -26,6 +26,20 @@ def migrates(cluster, folders):  # noqa: F811
     return cluster.run("migrate", *(folders.dir / name for name in OLD), check=False).returncode == 0
 
 
+@open_bug("helpers read their counts only every 10 s")
+def test_a_running_pool_gives_no_block_to_an_old_copy_of_its_store(cluster, tmp_path):  # noqa: F811
+    cluster.start(*SEEDS)
+    run = open_run(cluster.file, run="r")
+    old = shutil.copytree(cluster.store, tmp_path / "old", ignore=shutil.ignore_patterns(".pools", ".tmp*"))
+    cluster.store.rename(tmp_path / "real")
+    old.rename(cluster.store)
+    save(run, 0)
+    deadline = time.monotonic() + 15
+    while time.monotonic() < deadline:
+        expect(not any(cluster.store.rglob("*.pack")), "the only copies to stay out of it")
+        time.sleep(0.1)
+
+
 @open_bug("it looks like a pool that has moved")
 def test_a_copy_on_other_machines_leaves_a_silent_pool_its_run(cluster, tmp_path):  # noqa: F811
     with contextlib.closing(Cluster(tmp_path / "copy", copy_of=cluster)) as copy:

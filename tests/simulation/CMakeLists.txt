@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(simulate ${sources})
 target_include_directories(simulate PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(simulate PRIVATE tp_helper tp_client tp_reader CLI11::CLI11 Threads::Threads)
+target_link_libraries(simulate PRIVATE tp_helper tp_client tp_reader tp_restore CLI11::CLI11 Threads::Threads)
 tidepool_join_sources(simulate)
 
 # These are the longest tests, so on a large machine they would end alone.
@@ -23,6 +23,7 @@ add_test(NAME simulation.whole COMMAND simulate --seeds ${seeds} --jobs ${jobs} 
 add_test(NAME simulation.two_failures COMMAND simulate --seeds 40 --jobs ${jobs} --failures 2)
 add_test(NAME simulation.moved COMMAND simulate --seeds ${seeds} --jobs ${jobs} --moved)
 add_test(NAME simulation.restores COMMAND simulate --seeds ${seeds} --jobs ${jobs} --restores)
+add_test(NAME simulation.histories COMMAND simulate --seeds ${seeds} --jobs ${jobs} --histories)
 add_test(NAME simulation.etcd_outage COMMAND simulate --seeds ${seeds} --jobs ${jobs} --etcd-outage)
 add_test(NAME simulation.blackout COMMAND simulate --seeds ${seeds} --jobs ${jobs} --blackout)
 add_test(NAME simulation.rivals COMMAND simulate --seeds ${seeds} --jobs ${jobs} --rivals)
@@ -64,5 +65,5 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
 endif()
 set_tests_properties(simulation.quick_share simulation.crowded simulation.striped simulation.moved simulation.restores
                      simulation.etcd_outage simulation.blackout simulation.rivals simulation.refill simulation.seeds_replay
-                     simulation.whole simulation.two_failures
+                     simulation.whole simulation.two_failures simulation.histories
                      PROPERTIES LABELS unit TIMEOUT ${hang_s})

@@ -34,6 +34,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kHerd, "--herd", "One machine opens 1,000 runs at once"},
     {Plot::kRestored, "--restored", "etcd is restored from a backup, after ledgers have moved and closed"},
     {Plot::kRestores, "--restores", "etcd is emptied or restored several times, under running jobs"},
+    {Plot::kHistories, "--histories", "Requests are held up until their run is renamed or restored"},
     {Plot::kFullStore, "--full-store", "A late rank finds the store and the staging space full"},
     {Plot::kHungDomain, "--hung-domain", "The disks of one of three large failure domains hang"},
     {Plot::kEtcdOutage, "--etcd-outage", "etcd fails during a handover, and stays down while ranks send"},

@@ -9,6 +9,7 @@
 #include "faults/setting_changes.hpp"
 #include "forgotten.hpp"
 #include "full_store.hpp"
+#include "histories.hpp"
 #include "hung_domain.hpp"
 #include "lost_holders.hpp"
 #include "lost_stripe.hpp"
@@ -219,6 +220,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
 }  // namespace
 
 SeedReport run_seed(uint64_t seed, Plot plot, uint32_t failures, bool tracing) {
+  if (plot == Plot::kHistories) return run_histories(seed, failures, tracing);
   if (plot == Plot::kPlain && seed % 4 == 0) plot = Plot::kStriped;
   Scene scene(seed, tracing, regime_of(plot), failures);
   const char* regime = std::array{"one_faulty_helper", "one_faulty_uplink", "chaos", "double_fault"}.at(

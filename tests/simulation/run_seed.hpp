@@ -18,6 +18,7 @@ enum class Plot : uint8_t {
   kHerd,
   kRestored,
   kRestores,
+  kHistories,
   kHungDomain,
   kFullStore,
   kEtcdOutage,

@@ -7,7 +7,7 @@ import pytest
 
 import tidepool
 from support.bucket import serve_bucket
-from support.layout import RunPattern, matches
+from support.layout import RunPaths, RunPattern, matches
 from support.small_run import assert_published, open_run, save
 
 
@@ -50,11 +50,12 @@ def test_a_new_run_opens_in_15_requests_in_turn(monkeypatch, make_pool, earlier_
         with tidepool.connect(str(pool.file), open_timeout=120) as client:
             for run in range(earlier_runs):
                 client.open("jet", run=str(run), fields=fields)
-            bucket.before_answer = turns = Turns(RunPattern(name="jet", run="new").epoch(1))
+            bucket.before_answer = turns = Turns(RunPattern(name="jet", run="new").link(1))
             client.open("jet", run="new", fields=fields)
             assert turns.opened.wait(30)
             bucket.before_answer = lambda _method, _key: None
-        ballots = [key for key, _ in bucket.written if key.startswith("jet/new/.ballots")]
+        chain = f"{RunPaths(bucket, 'jet', 'new').chain}/.ballots"
+        ballots = [key for key, _ in bucket.written if key.startswith(("jet/new/.ballots", chain))]
         pool.down()
     assert turns.count <= 15
     assert len(ballots) == 4, "the declaration and the link each take one ballot and its vote"

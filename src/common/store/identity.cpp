@@ -31,8 +31,9 @@ Result<IdFile> find_id_file(Store& part) {
 
 // Whether an answer about this key can let a record or a vote go.
 bool has_saved_data(std::string_view key) {
+  if (key.starts_with(".ledgers/")) return !key.ends_with(".declaration");
   return std::ranges::any_of(
-      std::array{"/steps/", "/manifests/", ".ledgers/", "/ledgers/", "/epochs/"},
+      std::array{"/steps/", "/manifests/", "/ledgers/", "/epochs/"},
       [key](const char* folder) { return key.find(folder) != std::string_view::npos; });
 }
 

@@ -32,6 +32,15 @@ auto afresh(const Descriptor& root, const std::string& key, Call call) {
   return attempt();
 }
 
+// NFS also remembers which folder a name led to, after another machine has renamed that. Which run has a name
+// always rests on the read of a declaration or of pointer 0, so the folders above those are checked first.
+void forget_names_above(const Descriptor& root, const std::string& key) {
+  if (!key.ends_with("/declaration")) return;
+  static_cast<void>(open_folder(root, ""));
+  for (size_t end = key.find('/'); end < key.rfind('/'); end = key.find('/', end + 1))
+    static_cast<void>(open_folder(root, key.substr(0, end)));
+}
+
 SystemResult<Descriptor> find_folder(const Descriptor& root, const std::string& key) {
   return afresh(root, key, open_place);
 }
@@ -124,6 +133,7 @@ class PosixStore final : public Store {
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
     return in_root<Buffer>("read", key, [&](const Descriptor& root) {
+      forget_names_above(root, key);
       const auto file = afresh(
           root, key, [](const Place& at) { return Descriptor::open(at.base->number(), at.path, O_RDONLY); });
       return file.and_then([&](const Descriptor& opened) {

@@ -52,7 +52,8 @@ void LateStore::keep_counting(const std::stop_token& stop, Store& store) {
       if (!*is_current && !lapse_) spdlog::error("{}", older_copy_error(folder_).message);
       lapse_ = *is_current ? std::nullopt : std::optional(older_copy_error(folder_));
     }
-    if (++idle > kMostIdlePeriods && is_current == true && advance_count(folder_, pool_, store, identity_)) idle = 0;
+    if (++idle > kMostIdlePeriods && is_current == true && advance_count(folder_, pool_, store, identity_))
+      idle = 0;
     std::unique_lock lock(mutex_);
     changed_.wait_for(lock, stop, lapse_ ? kRetryPeriod : kCountingPeriod, [this] { return is_tied_anew_; });
     const bool has_written = has_written_.exchange(false);

@@ -141,6 +141,16 @@ Result<Epoch> bring_into_chain(Store& store, const RunEntry& run) {
       .and_then([&] { return chain.take_over(*head, from); });
 }
 
+// For a run that is most likely new. In a bucket, a listing of the links takes a second request.
+Result<Epoch> last_link_if_any(Store& store, const RunId& run) {
+  const std::string links = layout::epoch_folder(run);
+  return store.list(layout::run_folder(run)).and_then([&](const std::vector<StoreEntry>& entries) {
+    const bool has_some =
+        std::ranges::count(entries, links.substr(links.rfind('/') + 1), &StoreEntry::name) > 0;
+    return has_some ? read_highest_link(store, links) : Epoch();
+  });
+}
+
 // Runs while the folder is held.
 Result<Epoch> decide_successor_of_parked(Store& store, const RunEntry& run, const Epoch& next) {
   const RunId& id = run.declaration.id;
@@ -157,12 +167,17 @@ Result<Epoch> decide_successor_of_parked(Store& store, const RunEntry& run, cons
   }
   RunEntry resumed = run;
   resumed.ledger = next;
+  // The opener may have found no folder under the name, just before one with a past came.
+  Result<Epoch> last = Epoch();
   const auto mark = [&](size_t index) {
+    if (index == 3 && from.number == 0) last = last_link_if_any(store, id);
+    if (index == 3) return Result<>();
     if (index == 1) return from.is_of_earlier_release() ? chain.keep_declaration(run) : Result<>();
     if (index == 0) return from.id == ConfigId{} ? fence_off(store, id, from.snapshot) : Result<>();
     return next.parked() ? Result<>() : mark_open(store, resumed);
   };
-  return store.overlap(3, mark).and_then([&] { return chain.decide(next); });
+  return store.overlap(4, mark).and_then(
+      [&] { return last && last->number == 0 ? chain.decide(next) : last; });
 }
 
 // Every caller proposes the same, and gives it the same id.

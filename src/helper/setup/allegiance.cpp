@@ -105,7 +105,9 @@ bool serves_a_store(const fs::path& folder) {
 }
 
 Result<> release_folder(const fs::path& folder) {
-  return remove_note(folder / ServedPool::kFile).and_then([&] { return remove_note(folder / ServedStore::kFile); });
+  return remove_note(folder / ServedPool::kFile).and_then([&] {
+    return remove_note(folder / ServedStore::kFile);
+  });
 }
 
 }  // namespace tp

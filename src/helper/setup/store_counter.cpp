@@ -90,10 +90,11 @@ Result<bool> has_count(const fs::path& folder, const PoolFile& pool, Store& stor
 }
 
 Error older_copy_error(const fs::path& folder) {
-  return {Code::kUnavailable,
-          fmt::format("the store is an older copy of the one that {} holds blocks for. Put that one back, or go "
-                      "on with this one by `tidepool take-over`",
-                      folder.string())};
+  return {
+      Code::kUnavailable,
+      fmt::format("the store is an older copy of the one that {} holds blocks for. Put that one back, or go "
+                  "on with this one by `tidepool take-over`",
+                  folder.string())};
 }
 
 Result<> check_count(const fs::path& folder, const PoolFile& pool, Store& store) {
@@ -102,7 +103,8 @@ Result<> check_count(const fs::path& folder, const PoolFile& pool, Store& store)
   });
 }
 
-Result<> advance_count(const fs::path& folder, const PoolFile& pool, Store& store, const std::string& identity) {
+Result<> advance_count(const fs::path& folder, const PoolFile& pool, Store& store,
+                       const std::string& identity) {
   if (!serves_a_store(folder)) return {};
   const Result<std::optional<NotedCount>> note = read_note<NotedCount>(folder);
   if (!note) return fail(note.error());
@@ -163,7 +165,8 @@ Result<bool> take_over_store(const PoolFile& pool) {
   return open_store(pool.store, StoreAge::kMustExist).and_then([&](const std::unique_ptr<Store>& store) {
     return check_marker_is_not_lost(*store)
         .and_then([&] { return mark_store(*store); })
-        .and_then([&] { return store->put(fmt::format("{}/{}-{}", kTakeOvers, id_of(pool), random_name()), {}); })
+        .and_then(
+            [&] { return store->put(fmt::format("{}/{}-{}", kTakeOvers, id_of(pool), random_name()), {}); })
         .map([&] { return *is_put; });
   });
 }

@@ -1,7 +1,7 @@
-// An old copy of a store has its id, and may be at its place: after a restore, or under a mount that is away. A
-// helper would give it the only copies of blocks, and take the runs that it lacks for removed. So each helper
-// keeps a rising count in the store, and notes it in its folder. A store with a lower count is such a copy, and
-// only the operator can say that the pool is to go on with it. These calls block.
+// An old copy of a store has its id, and may be at its place: after a restore, or under a mount that is away.
+// A helper would give it the only copies of blocks, and take the runs that it lacks for removed. So each
+// helper keeps a rising count in the store, and notes it in its folder. A store with a lower count is such a
+// copy, and only the operator can say that the pool is to go on with it. These calls block.
 //
 //   .pools/counters/FOLDER-COUNT    [pool, the store's ids]; FOLDER is drawn by a helper's folder
 //   .pools/take-overs/POOL-RANDOM   (empty)
@@ -22,7 +22,8 @@ Result<> check_count(const std::filesystem::path& folder, const PoolFile& pool, 
 Result<> advance_count(const std::filesystem::path& folder, const PoolFile& pool, Store& store,
                        const std::string& identity);
 
-// kUnavailable if the store has lost its id, which helpers' folders may still name. It must not get a new one.
+// kUnavailable if the store has lost its id, which helpers' folders may still name. It must not get a new
+// one.
 Result<> check_marker_is_not_lost(Store& store);
 // Puts back the id that this pool's counts show, where the store has none or, with `replaces`, another. True
 // if it did.

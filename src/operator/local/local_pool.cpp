@@ -1,4 +1,3 @@
-#include "helper/setup/store_counter.hpp"
 #include "operator/local/local_pool.hpp"
 
 #include <fcntl.h>
@@ -9,6 +8,7 @@
 #include <algorithm>
 
 #include "helper/setup/helper_folder.hpp"
+#include "helper/setup/store_counter.hpp"
 #include "operator/admin/admin_client.hpp"
 #include "operator/admin/change_failures.hpp"
 #include "operator/admin/seeds.hpp"

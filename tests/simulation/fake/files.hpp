@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/store/store.hpp"
+#include "fake/delays.hpp"
 #include "fake/process.hpp"
 
 namespace tp::sim {
@@ -45,6 +46,9 @@ class Files final : public Store {
   Condition full;
   Condition slow;
   Condition flaky;  // Calls fail before or after they take effect.
+  Delays delays;
+  // For each file that a worker writes or removes, with when that piece of work began.
+  std::function<void(const std::string& key, Duration began)> on_change = [](const auto&, Duration) {};
 
  private:
   struct File {

@@ -13,7 +13,8 @@ void StoreWorkers::run(Lane lane, std::function<void()> work, std::function<void
       then();
     };
   }
-  const auto job = std::make_shared<Job>(Job{std::move(work), std::move(done), written});
+  const auto job =
+      std::make_shared<Job>(Job{std::move(work), std::move(done), written, process_.scheduler.now()});
   process_.after(random_.up_to(200us), [this, job] { resume(job); });
 }
 
@@ -46,6 +47,7 @@ void StoreWorkers::next_stage(const Answer<T>& answer, std::function<void()> sta
   const bool slow = files_.slow || process_.site.slow_store || (is_down() && random_.chance(0.3));
   const Duration time = slow ? random_.around(20ms, 3s) : random_.around(100us, 5ms);
   process_.after(time, [this, is_down, answer, stage = std::move(stage)] {
+    if (files_.delays.holds_next()) return files_.delays.keep([=, this] { next_stage(answer, stage); });
     if (files_.hung) return process_.after(100ms, [=, this] { next_stage(answer, stage); });
     if (!is_down() && !(files_.flaky && random_.chance(0.15))) return stage();
     answer(fail(Code::kUnavailable, "the store has failed"));
@@ -66,6 +68,7 @@ Result<bool> StoreWorkers::write(const std::string& key, const Buffers& contents
   return call<bool>([&](const Answer<bool>& answer) {
     const std::string temporary = fmt::format("{}/.tmp-{:x}", folder_of(key), random_.next());
     running_->written->insert({key, temporary});
+    const Duration began = running_->began;
     next_stage(answer, [=, this, bytes = join(contents)] {
       if (files_.full) return answer(fail(Code::kNoSpace, "the store is full"));
       if (files_.flaky && random_.chance(0.1)) {  // A request that timed out may land all the same.
@@ -82,6 +85,7 @@ Result<bool> StoreWorkers::write(const std::string& key, const Buffers& contents
         if (!files_.fits(key, bytes.size())) return answer(fail(Code::kNoSpace, "the store is full"));
         process_.scheduler.trace("{} writes {}", process_.site.name, key);
         const bool created = files_.show(key, bytes, replace, &process_);
+        if (created) files_.on_change(key, began);
         next_stage(answer,
                    [=, this] { answer(files_.sync(folder_of(key)).map([created] { return created; })); });
       });
@@ -106,8 +110,9 @@ Result<std::vector<StoreEntry>> StoreWorkers::list(const std::string& folder) {
 }
 
 Result<> StoreWorkers::remove(const std::string& key) {
-  return call_once<void>([=, this] {
+  return call_once<void>([=, this, began = running_->began] {
     process_.scheduler.trace("{} removes {}", process_.site.name, key);
+    if (files_.has(key)) files_.on_change(key, began);
     return files_.remove(key);
   });
 }

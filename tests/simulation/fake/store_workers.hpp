@@ -32,6 +32,7 @@ class StoreWorkers final : public Workers, public Store {
     std::function<void()> work;
     std::function<void()> done;
     std::shared_ptr<std::set<std::string>> written;
+    Duration began;
     std::vector<std::any> answers;
     size_t calls = 0;  // In this run of the work.
   };
