@@ -6,6 +6,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "common/format/envelope.hpp"
 #include "helper/disk/catalog.hpp"
 #include "net/real_loop.hpp"
 
@@ -348,6 +349,27 @@ TEST_F(SegmentJournalTest, RefusesANewerVersionAndTouchesNothing) {
   EXPECT_EQ(refused.error().code, Code::kCorrupt);
   EXPECT_THAT(refused.error().message, HasSubstr(".v2.seg"));
   EXPECT_EQ(files().size(), 2);
+}
+
+TEST_F(SegmentJournalTest, RefusesAnEntryOfALaterReleaseAndKeepsIt) {
+  constexpr uint16_t kLater = 99;
+  for (const auto& [kind, version] : {std::pair(FileKind::kRecord, kLater),
+                                      {FileKind::kStripe, kLater},
+                                      {FileKind::kLedgerCopy, kLater},
+                                      {FileKind{kLater}, 1}}) {
+    folder += "+";
+    reopen();
+    ASSERT_TRUE(append(std::string(wrap_bytes(FileKind::kRecord, "of this release").text())));
+    reopen();
+    ASSERT_TRUE(append(std::string(wrap_bytes(kind, "from the future", version).text())));
+    journal.reset();
+    for (int start = 0; start < 2; ++start) {
+      const auto refused = open_segment_journal(*loop, folder, kSegmentBytes);
+      ASSERT_FALSE(refused);
+      EXPECT_THAT(refused.error().message, HasSubstr("the release that wrote it"));
+    }
+    EXPECT_EQ(files().size(), 2);
+  }
 }
 
 TEST_F(SegmentJournalTest, RefusesAFolderInUse) {

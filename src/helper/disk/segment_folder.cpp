@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <sys/statvfs.h>
 
+#include "common/format/envelope.hpp"
 #include "helper/disk/segment_writer.hpp"
 
 namespace tp::disk {
@@ -16,6 +17,17 @@ namespace {
 constexpr const char* kReserveName = ".reserve";
 // Smaller entries share pages, which the cache then reads once.
 constexpr uint64_t kLeastDirectBytes = uint64_t{64} << 10;
+
+// The journal's own checksum has passed it, so it is not damage, and may be a later release's only copy.
+bool is_of_an_unknown_format(ByteSpan contents) {
+  constexpr std::array kKinds{FileKind::kRecord, FileKind::kStripe, FileKind::kLedgerCopy,
+                              FileKind::kLedgerEntry};
+  const bool has_an_envelope = contents.size() >= kEnvelopeHeaderBytes &&
+                               std::ranges::equal(contents.first(4), bytes_of(std::string_view("TIDE")));
+  return has_an_envelope && std::ranges::none_of(kKinds, [&](FileKind kind) {
+           return envelope_size(kind, contents).has_value();
+         });
+}
 
 // Past the page cache, which would cost a copy and fresh memory for bytes that are read once. EINVAL if the
 // file system refuses, or the file is short.
@@ -86,6 +98,15 @@ Result<SegmentFolder::Recovered> SegmentFolder::recover(Salt segment) const {
   if (!bytes) return failure("recover", segment, bytes.error());
   recovered.file_bytes = bytes->size();
   recovered.entries = scan_segment(segment, bytes->span());
+  for (const FoundEntry& entry : recovered.entries) {
+    if (!is_of_an_unknown_format(bytes->span().subspan(entry.offset + kEntryHeaderBytes, entry.size)))
+      continue;
+    return fail(
+        Code::kInvalid,
+        "{} has an entry of a format version that this release cannot read. It may hold saved blocks or "
+        "votes, so the folder is left as it is. Start it with the release that wrote it",
+        (path_ / segment_name(segment)).string());
+  }
   if (recovered.unreadable_pages > 0) {
     spdlog::error("cannot read {} pages of {}; the file is kept for the next start",
                   recovered.unreadable_pages, (path_ / segment_name(segment)).string());

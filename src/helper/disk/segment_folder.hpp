@@ -19,7 +19,7 @@ class SegmentFolder {
     size_t unreadable_pages = 0;  // They count as damaged.
     uint64_t file_bytes = 0;
   };
-  // Also syncs the file: its writer may have died before it did.
+  // Also syncs the file: its writer may have died before it did. Refuses an entry of a later release.
   [[nodiscard]] Result<Recovered> recover(Salt segment) const;
   [[nodiscard]] Result<Buffer> read(const Place& place) const;
   [[nodiscard]] Result<> probe(const Place& place) const;
