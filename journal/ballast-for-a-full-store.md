@@ -33,7 +33,7 @@ Only the last was built. The others were dropped on paper.
 - Its facts are in the store: whether the step before is published, and what the ballast holds. So it works for parked runs, for stripes, and before a ledger is back. The ledger only spares a moving run the requests.
 - Only a next step deletes the large ballast. If any pack did, those on their way would take its room.
 - It deletes all of it, since hundreds of helpers may be putting it back.
-- A piece's name fixes its size, so helpers that grow the ballast together make one.
+- A piece's name fixes its size, so helpers that grow the ballast together make one. They did each send it, so [one now writes it for all](a-drain-takes-the-quickest-way-out.md#ballast).
 - The small ballast has eight pieces, and a control file takes one. Another user of the file system can take what each leaves.
 - Two raw steps, since both holders of a record may write it.
 

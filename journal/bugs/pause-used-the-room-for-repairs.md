@@ -4,11 +4,11 @@
 
 **Cause.** A pause cannot be told from a loss, so it is repaired. Those copies stayed until the store was back.
 
-**Fix.** A helper that is short of room undoes its repairs (`Spares`). It needs a fresh word from each earlier holder, in the same incarnation, that it has the record or a whole stripe for it.
-A rebuilt record goes back to its stripe, and both its new copies go.
+**Fix.** Copies beyond f + 1 always go, by [the rule for keepers](../a-drain-takes-the-quickest-way-out.md#the-rule). When room is short, a stripe also takes back a record that was rebuilt, and the record's holder releases the other copies (`Spares`).
+It needs a fresh word from the parity's holder that the stripe lacks nothing. A helper that has restarted counts once it has read its disk.
 
-Two helpers must not each release the copy that the other took for proof. So a copy is never released once it has been vouched for, offered twice, adopted by a stripe or read back after a restart.
-Whoever drops one tells its partners, which repair again if they then lack a copy.
+Two helpers must not each release the copy that the other took for proof. At first a copy was never released once anyone had counted on it, or it had been read back. That left about 50 copies after each restart in a pool of nine, and three restarts cost blocks.
+Now a copy stays only if it has been counted on since the parity's holder was asked.
 
 | Option | Outcome |
 |---|---|
@@ -19,8 +19,9 @@ Whoever drops one tells its partners, which repair again if they then lack a cop
 
 At first only a helper that was itself full undid its repairs. One that was a record short of that left its spares on the others, so now half full is enough.
 
-**Tests.** `FullStaging.PausesLeaveTheRoomToRepairALoss` loses blocks without the fix. `ShortOfRoom` has the cases in which a copy must stay.
+**Tests.** `FullStaging.PausesLeaveTheRoomToRepairALoss` and `RestartsLeaveTheRoomToRepairALoss` lose blocks without the fix. `ShortOfRoom` has the cases in which a copy must stay.
 
 **Cost.** A helper that keeps pausing has its records copied each time, while room is short. The room is back about 4 s after the pause.
 
-**Left.** These copies stay until the store is back: those for a helper that has restarted, whose partners are forgotten, and with `--failures 2` those of stripes, whose other parity has been told that it is not needed.
+**Left.** With `--failures 2`, the repair of a stripe stays until the store is back, since its parities have been told that they are not needed. Keeping them, and taking records back only on the word of both, would end that.
+`FullStaging.ExpectedFailurePausesLeaveTheRoomToRepairTwoLosses` shows it.

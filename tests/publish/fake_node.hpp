@@ -19,13 +19,15 @@ struct Surroundings {
 };
 
 struct FakeNode {
-  FakeNode(Surroundings& world, uint64_t number, const std::string& domain = "")
+  FakeNode(Surroundings& world, uint64_t number, const std::string& domain = "",
+           const FakeNode* earlier_life = nullptr)
       : process(world.scheduler, site),
         network(world.fabric, process),
         kv(world.etcd, process),
         workers(world.files, process),
-        disk(world.unobserved),
-        node({fmt::format("h{}", number), Incarnation{number + 1}, fmt::format("node:{}", number), domain},
+        disk(earlier_life != nullptr ? earlier_life->disk : sim::Disk(world.unobserved)),
+        node({earlier_life != nullptr ? earlier_life->node.self.id : fmt::format("h{}", number),
+              Incarnation{number + 1}, fmt::format("node:{}", number), domain},
              process, network, kv, workers, workers) {
     world.fabric.listen(node.self.address, network);
   }

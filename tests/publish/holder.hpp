@@ -15,8 +15,8 @@ struct NoWaker : RunWaker {
 
 struct Holder : FakeNode {
   Holder(Surroundings& world, uint64_t number, uint64_t disk_bytes = 1024 * kMiB,
-         const std::string& domain = "")
-      : FakeNode(world, number, domain),
+         const std::string& domain = "", const Holder* earlier_life = nullptr)
+      : FakeNode(world, number, domain, earlier_life),
         depot(node, journal, users, disk_bytes, 80 * kMiB,
               {std::bind_front(&Copier::copy_elsewhere, &copier),
                [this] { return intake_is_busy ? load : IntakeLoad::kIdle; }}) {}

@@ -29,6 +29,17 @@ class HolderPool {
     return holders.size() - 1;
   }
 
+  // In the same folder. Gives its new number.
+  size_t restart(size_t number, uint64_t disk_bytes = 1024 * kMiB) {
+    const Holder& old = holders[number];
+    holders[number].network.close_all();
+    holders[number].process.kill();
+    Holder& holder = holders.emplace_back(world, holders.size(), disk_bytes, old.node.self.domain, &old);
+    holder.node.directory.apply({.reset = true, .revision = revision_, .changes = changes_});
+    enter(holder.node.self, HelperState::kActive, disk_bytes, {incarnation(number)});
+    return holders.size() - 1;
+  }
+
   void wait(Duration time) { world.scheduler.run_for(time); }
   [[nodiscard]] Incarnation incarnation(size_t number) const { return holders[number].node.self.incarnation; }
 
@@ -38,6 +49,14 @@ class HolderPool {
       if (holders[number].process.alive()) numbers.push_back(number);
     }
     return numbers;
+  }
+
+  [[nodiscard]] size_t records() const { return records_.size(); }
+  // Of all helpers, also those that have gone.
+  [[nodiscard]] uint64_t count(std::string_view event) const {
+    uint64_t total = 0;
+    for (const Holder& holder : holders) total += holder.node.counted(event);
+    return total;
   }
 
   // Two copies. It gives the block's slot.
@@ -137,9 +156,10 @@ class HolderPool {
     return true;
   }
 
-  void enter(const Identity& helper, HelperState state, uint64_t disk_bytes = 0) {
-    const HelperEntry entry{
+  void enter(const Identity& helper, HelperState state, uint64_t disk_bytes = 0, const Holders& former = {}) {
+    HelperEntry entry{
         .identity = helper, .state = state, .wire_version = kWireVersion, .staging_bytes = disk_bytes};
+    entry.former = former;
     announce({{keys::helper(helper.id), serialize(entry)}, {keys::alive(helper.incarnation), helper.id}});
   }
 

@@ -30,12 +30,21 @@ TEST_P(Outage, RepairsAndDrainsUseAnotherDomain) {
 }
 
 TEST(Repair, AStuckDiskDoesNotKeepADrainerWhoseRecordsAreStored) {
-  HolderPool pool("abc");
+  HolderPool pool("ab");
   pool.save(0, 1);
   pool.outage.push_back(pool.holders[1].site.stuck_disk.impose());
   ASSERT_FALSE(pool.drain(1, 1s));
   pool.flush(0);
   EXPECT_TRUE(pool.drain(1, 1s));
+}
+
+TEST_P(Outage, ThePartnerOfADrainerWithAStuckDiskMakesTheCopy) {
+  HolderPool pool("abc");
+  const Slot slot = pool.save(0, 1);
+  begin(pool);
+  pool.outage.push_back(pool.holders[1].site.stuck_disk.impose());
+  EXPECT_TRUE(pool.drain(1, 1s));
+  EXPECT_EQ(pool.domains_with(slot), "ac");
 }
 
 TEST(Repair, APoolThatStopsRebuildsARecordWhileItsSiblingsGoToTheStore) {

@@ -136,7 +136,12 @@ TEST(Repair, EachHolderOfABrokenStripeHasItsOtherRecords) {
     pool.wait(3s);
     for (const size_t number : pool.running()) {
       const Node& node = pool.holders[number].node;
-      if (!node.counters().contains("stripes_held")) continue;
+      // One that has dropped its copy as surplus is no longer counted on.
+      const HeldRef held = pool.holders[2].depot.holdings().of(pool.step).front();
+      if (!node.counters().contains("stripes_held") ||
+          (node.counted("surplus_copy_dropped") > 0 &&
+           std::ranges::count(held->partners, node.self.incarnation) == 0))
+        continue;
       EXPECT_THAT(pool.domains_with(other), ::testing::HasSubstr(node.self.domain)) << seed;
     }
   }

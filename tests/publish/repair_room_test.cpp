@@ -1,4 +1,6 @@
 // The room in staging that repairs need, and take.
+#include <gtest/gtest-spi.h>
+
 #include <numeric>
 
 #include "publish/outage.hpp"
@@ -73,6 +75,47 @@ TEST(FullStaging, PausesLeaveTheRoomToRepairALoss) {
   }
 }
 
+TEST(FullStaging, RestartsLeaveTheRoomToRepairALoss) {
+  for (const auto& [helpers, has_stripes] : {std::pair(4U, false), {4, true}, {9, true}}) {
+    SCOPED_TRACE(fmt::format("{} helpers, stripes: {}", helpers, has_stripes));
+    HolderPool pool("");
+    for (size_t i = 0; i < helpers; ++i) pool.join(static_cast<char>('a' + i), 16 * kMiB);
+    for (Holder& holder : pool.holders) holder.disk.tells_footprint = true;
+    pool.break_store();
+    if (has_stripes) fill_with_stripes(pool, helpers, 1);
+    for (size_t first = 0; !has_stripes && !pool.holders[first].depot.full(); first = (first + 1) % helpers)
+      pool.save(first, (first + 1) % helpers, 200'000);
+    for (const size_t restarted : {1, 2, 3}) {
+      pool.restart(restarted, 16 * kMiB);
+      pool.wait(3 * HolderPool::kLease);
+    }
+    pool.destroy(0);
+    pool.wait(3 * HolderPool::kLease);
+    for (const size_t number : pool.running()) EXPECT_EQ(pool.holders[number].depot.exposure().bytes, 0);
+    pool.destroy(pool.running().back());
+    EXPECT_THAT(pool.lost(), IsEmpty());
+  }
+}
+
+// A known issue: journal/bugs/pause-used-the-room-for-repairs.md.
+TEST(FullStaging, ExpectedFailurePausesLeaveTheRoomToRepairTwoLosses) {
+  HolderPool pool("");
+  for (size_t i = 0; i < 9; ++i) pool.join(static_cast<char>('a' + i), 16 * kMiB);
+  for (Holder& holder : pool.holders) holder.disk.tells_footprint = true;
+  pool.set_failures(2);
+  pool.break_store();
+  fill_with_stripes(pool, 9, 2);
+  for (const size_t paused : {1, 2, 3, 4, 5}) {
+    pause_for(pool, paused, 4s);
+    pool.wait(3 * HolderPool::kLease);
+  }
+  for (const size_t lost : {0, 6}) pool.destroy(lost);
+  pool.wait(3 * HolderPool::kLease);
+  uint32_t bears = 2;
+  for (const size_t number : pool.running()) bears = std::min(bears, pool.holders[number].depot.bears());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bears, 2), "bears");
+}
+
 // Helpers 0 and 1 have a record's copies, and 1 and 2 the records of a stripe whose parity is on 3.
 class ShortOfRoom : public ::testing::Test {
  protected:
@@ -104,6 +147,15 @@ TEST_F(ShortOfRoom, ARepairIsUndoneOnceTheHelperIsBackAndIsMadeAgainWhenItGoes) 
   EXPECT_THAT(pool.lost(), IsEmpty());
 }
 
+TEST_F(ShortOfRoom, ARepairIsUndoneOnceARestartedHelperHasReadItsDisk) {
+  for (const size_t restarted : {1, 3, 0}) {
+    pool.restart(restarted);
+    wait(3 * HolderPool::kLease);
+    EXPECT_EQ(pool.domains_with(copied), "ab") << restarted;
+    EXPECT_EQ(pool.domains_with(striped), "b") << restarted;
+  }
+}
+
 TEST_F(ShortOfRoom, ARepairStaysWhileTheHelperIsAwayOrItsDiskFails) {
   {
     const sim::Undo paused = pool.holders[1].process.pause();
@@ -126,6 +178,8 @@ TEST_F(ShortOfRoom, ARepairStaysIfTheParityComesBackToAStripeThatLacksARecord) {
     wait(4s);
     pool.cut_power(2);
     wait(4s);
+    for (const size_t number : pool.running())  // So that no other helper makes the stripe whole.
+      pool.outage.push_back(pool.holders[number].site.full_disk.impose());
   }
   for (Duration back = 0s; back < 10s; back += 500ms) {
     wait(500ms);

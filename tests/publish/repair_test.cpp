@@ -164,7 +164,7 @@ TEST_P(Outage, ARecordInOneDomainIsSpreadOnceThereIsAnother) {
   pool.wait(1s);
   EXPECT_EQ(pool.domains_with(slot), "aab");
   pool.wait(30s);
-  EXPECT_EQ(pool.domains_with(slot), "aab");
+  EXPECT_EQ(pool.domains_with(slot), "ab");
 }
 
 TEST(Repair, AHelperThatWasItselfPausedSuspectsNobody) {

@@ -19,15 +19,6 @@ struct PoolForTwo : HolderPool {
     for (const size_t number : running()) least = std::min(least, holders[number].depot.bears());
     return least;
   }
-
-  uint64_t count(const char* event) {
-    uint64_t total = 0;
-    for (const Holder& holder : holders) {
-      for (const auto& [name, times] : holder.node.counters())
-        total += std::string_view(name) == event ? times : 0;
-    }
-    return total;
-  }
 };
 
 TEST(TwoFailures, OneOfTwoSurvivorsMakesTheThirdCopyInAThirdDomain) {
@@ -130,7 +121,7 @@ TEST(TwoFailures, ADrainerPassesItsRecordsToThreeDomains) {
   pool.destroy(2);
   ASSERT_TRUE(pool.drain(0));
   EXPECT_THAT(pool.domains_with(slot), SizeIs(3));
-  EXPECT_EQ(pool.count("record_repaired"), 0);
+  EXPECT_EQ(pool.count("pieces_held"), 3);
 }
 
 TEST(TwoFailures, PairsOfLossesAndDrainsInTurnLoseNothing) {

@@ -36,6 +36,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kRestores, "--restores", "etcd is emptied or restored several times, under running jobs"},
     {Plot::kHistories, "--histories", "Requests are held up until their run is renamed or restored"},
     {Plot::kFullStore, "--full-store", "A late rank finds the store and the staging space full"},
+    {Plot::kSwings, "--swings", "Helpers join and drain again and again, while the store takes nothing"},
     {Plot::kHungDomain, "--hung-domain", "The disks of one of three large failure domains hang"},
     {Plot::kEtcdOutage, "--etcd-outage", "etcd fails during a handover, and stays down while ranks send"},
     {Plot::kBlackout, "--blackout", "etcd and the store are both down, while members drain and ranks send"},

@@ -22,6 +22,8 @@ constexpr std::array kRarePaths{
     "relayed_whole_copy", "relays_found_stale", "staging_failed", "step_badly_tiled",
     "step_published_by_another", "step_published_by_backup", "step_waits_for_holder",
     "surplus_record_ignored", "too_far_ahead", "vote_write_failed",
+    // As copies are given up.
+    "surplus_copy_dropped", "tidying_handed_on", "parity_replaced_by_copies", "pack_waited_for_ballast",
     // With rival drivers, or a stale etcd.
     "handover_adopted_nominee", "handover_offered_again", "epoch_read_from_store", "parking_found_work",
     // With a ledger of several pages.

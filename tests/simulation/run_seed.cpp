@@ -17,6 +17,7 @@
 #include "shared_faults.hpp"
 #include "slow_mount.hpp"
 #include "starved.hpp"
+#include "swings.hpp"
 #include "whole_steps.hpp"
 
 namespace tp::sim {
@@ -183,7 +184,7 @@ std::optional<Regime> regime_of(Plot plot) {
   if (plot == Plot::kPlain || plot == Plot::kCrowded || plot == Plot::kStriped || plot == Plot::kWhole)
     return std::nullopt;
   return plot == Plot::kLostStripe || plot == Plot::kFullStore || plot == Plot::kRivals ||
-                 plot == Plot::kForgotten || plot == Plot::kDuels
+                 plot == Plot::kForgotten || plot == Plot::kDuels || plot == Plot::kSwings
              ? Regime::kChaos
              : Regime::kOneFaultyHelper;
 }
@@ -193,6 +194,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kHerd) return play_herd(scene);
   if (plot == Plot::kRestored) return play_restored(scene);
   if (plot == Plot::kFullStore) return play_full_store(scene);
+  if (plot == Plot::kSwings) return play_swings(scene, aim);
   if (plot == Plot::kHungDomain) return play_hung_domain(scene);
   if (plot == Plot::kLostStripe) return play_lost_stripe(scene, aim);
   if (plot == Plot::kEtcdOutage) return play_etcd_outage(scene);

@@ -21,6 +21,7 @@ enum class Plot : uint8_t {
   kHistories,
   kHungDomain,
   kFullStore,
+  kSwings,
   kEtcdOutage,
   kBlackout,
   kRivals,

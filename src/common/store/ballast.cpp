@@ -56,7 +56,7 @@ Result<Pieces> missing_pieces(Store& shard, uint64_t bytes) {
 Result<bool> grow_in_shard(Store& shard, uint64_t bytes, uint64_t seed) {
   const Result<Pieces> missing = missing_pieces(shard, bytes);
   if (!missing || missing->empty()) return missing.map([](const Pieces& /*none*/) { return true; });
-  const auto& [name, size] = (*missing)[seed % missing->size()];
+  const auto& [name, size] = missing->front();
   return put_piece(shard, name, size, seed).map([] { return false; });
 }
 
@@ -130,6 +130,15 @@ Result<> restore_control_ballast(Store& store) {
     if (outcome) outcome = restored;
   }
   return outcome;
+}
+
+Result<bool> has_step_ballast_of(Store& store, uint64_t bytes) {
+  const std::vector<Store*> shards = store.parts();
+  for (Store* shard : shards) {
+    const Result<Pieces> missing = missing_pieces(*shard, share_of_a_shard(bytes, shards.size()));
+    if (!missing || !missing->empty()) return missing.map([](const Pieces& /*some*/) { return false; });
+  }
+  return true;
 }
 
 Result<bool> grow_step_ballast(Store& store, uint64_t bytes, uint64_t seed) {

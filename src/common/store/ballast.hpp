@@ -19,8 +19,9 @@ constexpr const char* kRoomProbe = ".probe";
 // Puts back what is missing of the half MiB on each shard that only control files may take.
 Result<> restore_control_ballast(Store& store);
 
-// True if the ballast for steps has at least so many bytes. Otherwise it adds one piece. Callers that do so
-// together share the work, if each has a `seed` of its own, and never add more than one of them would.
+Result<bool> has_step_ballast_of(Store& store, uint64_t bytes);
+// The same, and adds the smallest missing piece to each shard that lacks any. Callers that do so together
+// each write it, but the store keeps only one.
 Result<bool> grow_step_ballast(Store& store, uint64_t bytes, uint64_t seed);
 // Whether so many more bytes fit at a moment when that ballast is whole. kNoSpace if they do not fit at all.
 Result<bool> fits_beside_step_ballast(Store& store, uint64_t bytes, uint64_t ballast, uint64_t seed);

@@ -39,6 +39,7 @@ constexpr uint64_t kRecordSegmentBytes = uint64_t{16} << 20;
 constexpr uint64_t kLeastSegments = 32;  // In the staging space, so that the last few fit in its margin.
 constexpr uint64_t kVoteSegmentBytes = uint64_t{1} << 20;
 constexpr Duration kStorePatience = 2s;
+constexpr useconds_t kWorkersGraceUs = 200'000;  // After a drain. A slow store keeps its threads for long.
 
 void tune_process() {
   raise_descriptor_limit();
@@ -187,7 +188,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   writes.wait();
   announce_phase(config.dir, HelperPhase::kDrained);
   spdlog::info("drained; {} may be deleted", config.dir);
-  alarm(2);
+  ualarm(kWorkersGraceUs, 0);
   if (const std::optional<Error> refusal = store.refusal()) return fail(*refusal);
   return {};
 }
@@ -240,12 +241,16 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
     restart_process("etcd has been emptied or restored, or compacted past what this helper knows");
   };
   const std::unique_ptr<Kv> kv = open_etcd(*loop, std::move(etcd));
-  const std::unique_ptr<Workers> workers = loop->workers();
+  std::unique_ptr<Workers> workers = loop->workers();
   // Each lane gets a thread now, before a burst in another can take the last that the system allows.
   for (size_t lane = 0; lane < kLanes; ++lane)
     workers->run(
         static_cast<Lane>(lane), [] {}, [] {});
-  return serve(*loop, config, store, {*loop, **network, *kv, *workers, store, **records, **votes}, writes);
+  Result<> served =
+      serve(*loop, config, store, {*loop, **network, *kv, *workers, store, **records, **votes}, writes);
+  workers.reset();
+  if (alarm(0) > 0) alarm(2);
+  return served;
 }
 
 }  // namespace tp

@@ -21,24 +21,26 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
       scrubber_(node, journal_, holdings_, stripes_),
       unreadable_(node, holdings_, disk_watch_, write_back_),
       presence_(node),
-      write_back_(node, holdings_, stripes_, users, std::move(hooks.intake_load)),
+      write_back_(node, holdings_, stripes_, late_files_, users, std::move(hooks.intake_load)),
       watchlist_(node, holdings_, write_back_),
       watch_(node, holdings_, write_back_, watchlist_, presence_),
       parity_watch_(node, holdings_, stripes_, presence_),
       take_over_(node, holdings_, stripes_, watchlist_),
-      repair_(node, holdings_, stripes_, presence_, watchlist_, take_over_, std::move(hooks.copy_elsewhere),
-              [this] { return write_back_.is_stuck(); }),
-      rebuilder_(node, holdings_, stripes_, presence_, take_over_),
-      spares_(node, holdings_, stripes_, presence_, watchlist_, watch_, disk_watch_) {
+      repair_(node, holdings_, stripes_, presence_, watchlist_, take_over_, passing_on_,
+              std::move(hooks.copy_elsewhere)),
+      rebuilder_(node, holdings_, stripes_, presence_, take_over_, write_back_.room(), late_files_),
+      spares_(node, holdings_, stripes_, presence_, watch_, disk_watch_) {
   stripes_.on_change = [this] {
     parity_watch_.start();
     store_seeker_.start();
     rebuilder_.wake();
+    spares_.start();
   };
   stripes_.on_doubt = [this] { repair_.wake(); };
+  passing_on_.on_order = [this] { repair_.wake(); };
   watchlist_.on_change = [this] {
     repair_.wake();
-    spares_.start();
+    surplus_.start();
   };
   presence_.on_doubt = [this] {
     watch_.look_now();
@@ -49,6 +51,7 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
   holdings_.on_recovered = [this](Held& held) {
     watchlist_.add(held, node_.loop.now() + kStoresTurn);
     repair_.note_bare();
+    surplus_.start();
   };
   node_.directory.observe([this, failures = uint32_t{0}]() mutable {
     if (!node_.directory.loaded()) return;
@@ -64,6 +67,7 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
   node_.serve(this, &Depot::on_are_you_there);
   node_.serve(this, &Depot::on_can_you_give);
   node_.serve(this, &Depot::on_count_on_you);
+  node_.serve(this, &Depot::on_do_you_have);
   node_.serve(this, &Depot::on_take_stripe);
 }
 
@@ -110,12 +114,15 @@ std::function<void(Result<>)> Depot::admit(uint64_t bytes, Room room, std::funct
   };
 }
 
-void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done, Room room) {
+void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done, Room room, bool is_repair) {
   uint64_t bytes = 0;
   for (const Record& record : records) bytes += record.header.body_size();
   auto on_synced = admit(bytes, room, std::move(done));
   if (!on_synced) return;
-  watch_.await_placing(holdings_.add(std::move(records), std::move(on_synced)));
+  const std::vector<HeldRef> added = holdings_.add(std::move(records), std::move(on_synced));
+  for (const HeldRef& held : added) held->is_repair = is_repair;
+  watch_.await_placing(added);
+  surplus_.start();
   if (holdings_.crowded()) write_back_.wake();
 }
 
@@ -138,8 +145,10 @@ void Depot::placed(const StepName& step, const std::vector<RecordKey>& keys, con
   if (records.empty()) return;
   const Holders with_copies(partners.begin(), partners.end() - static_cast<ptrdiff_t>(parities));
   for (const HeldRef& held : records) {
+    const bool is_senders_word = held->partners.empty() && !held->is_repair;
     held->add_partners(with_copies);
     for (uint32_t row = 0; row < parities; ++row) held->add_parity(partners[with_copies.size() + row], row);
+    if (is_senders_word) held->doubts_partners = false;
   }
   assign(step, records, holders.front());
   watch_.watch(partners);
@@ -190,7 +199,7 @@ Task<> Depot::rebuild_and_flush(Flush request, Caller caller) {
 
 void Depot::on_still_holding(const StillHolding& question, const Caller& caller) {
   if (!can_answer(question.to, caller)) return;
-  StillHolding::Reply reply{.store_failing = write_back_.is_stuck()};
+  StillHolding::Reply reply;
   if (question.rows.size() != question.records.size())
     return caller.refuse({Code::kInvalid, "each record needs the row of its parity"});
   std::map<StepName, std::vector<HeldRef>> by_step;
@@ -198,7 +207,10 @@ void Depot::on_still_holding(const StillHolding& question, const Caller& caller)
   for (const auto& [step, version] : question.records) {
     const HeldRef held = holdings_.find(step, version);
     reply.held.push_back(held && held->is_on_disk());
-    if (reply.held.back()) by_step[step].emplace_back(held)->add_parity(question.from, *row);
+    if (reply.held.back()) {
+      by_step[step].emplace_back(held)->add_parity(question.from, *row);
+      held->parity_holder = question.from;
+    }
     reply.copies.push_back(held ? held->partners_with_copies().size() : 0);
     ++row;
   }
@@ -207,6 +219,7 @@ void Depot::on_still_holding(const StillHolding& question, const Caller& caller)
     if (question.hurry) write_back_.take_now(step, {});
   }
   if (!by_step.empty()) watch_.watch({question.from});
+  spares_.start();
   caller.reply(reply);
 }
 
@@ -242,7 +255,7 @@ void Depot::on_given_up(const GivenUp& notice, const Caller& /*caller*/) {
   for (const RecordVersion& version : notice.records) {
     const HeldRef held = holdings_.find(notice.step, version);
     if (!held || !held->entry) continue;
-    std::erase(held->partners, notice.from);
+    held->remove_partner(notice.from);
     held->add_partners(heirs);
     if (held->packer == notice.from) held->packer = heirs.empty() ? Incarnation{} : heirs.front();
     records.push_back(held);
@@ -273,6 +286,11 @@ void Depot::on_count_on_you(const CountOnYou& question, const Caller& caller) {
   if (can_vouch(question.to, caller)) caller.reply(spares_.vouch(question));
 }
 
+void Depot::on_do_you_have(const DoYouHave& question, const Caller& caller) {
+  if (can_vouch(question.to, caller) && can_answer(node_.self.id, caller))
+    caller.reply(copy_desk_.answer(question));
+}
+
 void Depot::on_take_stripe(const TakeStripe& request, const Caller& caller, const Buffer& payload) {
   if (request.to != node_.self.incarnation) return caller.refuse({Code::kUnavailable, kNotThisHelper});
   const Result<Stripe> stripe = decode_stripe(payload);
@@ -284,6 +302,7 @@ void Depot::on_take_stripe(const TakeStripe& request, const Caller& caller, cons
 }
 
 void Depot::drain() {
+  write_back_.drain();
   for (const StepName& step : holdings_.steps()) {
     const std::vector<HeldRef> records = holdings_.of(step);
     for (const HeldRef& held : records) {
@@ -291,6 +310,8 @@ void Depot::drain() {
     }
     write_back_.take_now(step, records);
   }
+  passing_on_.start();
+  late_files_.drain([this] { return holdings_.batches().empty() && stripes_.by_step().empty(); });
   repair_.wake();
 }
 
@@ -298,7 +319,7 @@ const char* Depot::drain_obstacle() const {
   if (!holdings_.recovered()) return "it is reading its disk";
   if (!holdings_.batches().empty()) return "neither the store nor other helpers have taken its records";
   if (!stripes_.by_step().empty()) return "it holds parity for records that are not yet safe without it";
-  if (write_back_.writing() || rebuilder_.writing()) return "it is writing to the store";
+  if (late_files_.keeps_a_drainer()) return "it is writing to the store";
   return nullptr;
 }
 

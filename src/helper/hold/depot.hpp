@@ -1,6 +1,7 @@
 // Keeps records from their arrival until they are in the store.
 #pragma once
 
+#include "helper/hold/copy_desk.hpp"
 #include "helper/hold/parity_watch.hpp"
 #include "helper/hold/partner_watch.hpp"
 #include "helper/hold/rebuilder.hpp"
@@ -8,6 +9,7 @@
 #include "helper/hold/scrubber.hpp"
 #include "helper/hold/spares.hpp"
 #include "helper/hold/store_seeker.hpp"
+#include "helper/hold/surplus.hpp"
 #include "helper/hold/unreadable_records.hpp"
 #include "helper/node/disk_watch.hpp"
 
@@ -26,7 +28,8 @@ class Depot {
   // Records of one step, with one sync for all. `done` runs later, once every one is synced here, or with an
   // error. One that is held already counts once it is synced. A helper that drains, or whose disk is full or
   // fails, takes none.
-  void hold(std::vector<Record> records, std::function<void(Result<>)> done, Room room = Room::kWithinLimit);
+  void hold(std::vector<Record> records, std::function<void(Result<>)> done, Room room = Room::kWithinLimit,
+            bool is_repair = false);
   // The same for a stripe's parity, which `partners` have too.
   void hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners = {},
             Room room = Room::kWithinLimit);
@@ -42,7 +45,7 @@ class Depot {
   // A piece has been refused for want of room, so what it holds must not wait.
   void note_refusal();
 
-  // Writes all that it holds. Call it once the node is draining.
+  // Writes all that it holds, and at once begins to pass it on. Call it once the node is draining.
   void drain();
   // What keeps a draining helper from leaving, or null.
   [[nodiscard]] const char* drain_obstacle() const;
@@ -90,6 +93,7 @@ class Depot {
   void on_are_you_there(const AreYouThere& question, const Caller& caller);
   void on_can_you_give(const CanYouGive& question, const Caller& caller);
   void on_count_on_you(const CountOnYou& question, const Caller& caller);
+  void on_do_you_have(const DoYouHave& question, const Caller& caller);
   void on_take_stripe(const TakeStripe& request, const Caller& caller, const Buffer& payload);
 
   Node& node_;
@@ -100,15 +104,19 @@ class Depot {
   Scrubber scrubber_;
   UnreadableRecords unreadable_;
   Presence presence_;
+  LateFiles late_files_{node_};
   WriteBack write_back_;
   Watchlist watchlist_;
   PartnerWatch watch_;
   ParityWatch parity_watch_;
   TakeOver take_over_;
+  PassingOn passing_on_{node_, holdings_, stripes_, presence_};
   Repair repair_;
   Rebuilder rebuilder_;
   StoreSeeker store_seeker_{node_, stripes_, presence_};
   Spares spares_;
+  Surplus surplus_{node_, holdings_, stripes_, presence_, watch_, disk_watch_};
+  CopyDesk copy_desk_{node_, holdings_, write_back_, watchlist_, watch_, presence_};
   Scope scope_;
 };
 

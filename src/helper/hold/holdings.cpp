@@ -10,10 +10,16 @@
 namespace tp {
 
 void Held::add_partners(const Holders& others) {
+  for (const Incarnation other : others) doubts_partners |= std::ranges::count(partners, other) == 0;
   tp::add_partners(partners, others);
   std::erase_if(parities, [&](const auto& parity) {
     return std::ranges::count(others, parity.first) > 0 || std::ranges::count(partners, parity.first) == 0;
   });
+}
+
+void Held::remove_partner(Incarnation partner) {
+  std::erase(partners, partner);
+  add_partners({});
 }
 
 void Held::add_parity(Incarnation holder, uint32_t row) {
@@ -62,7 +68,7 @@ std::vector<HeldRef> Holdings::add(std::vector<Record> records, std::function<vo
   for (Record& record : records) {
     Buffers encoded = encode_record(record);
     const auto [held, is_new] = emplace(record, total_size(encoded));
-    held->is_counted_on |= !is_new;
+    if (!is_new) ++held->times_counted_on;
     if (!held->is_on_disk()) awaited.push_back(held);
     if (!is_new && !held->is_unsound) continue;
     if (is_new) added.push_back(held);
@@ -181,6 +187,17 @@ void Holdings::tell_partners(const StepName& step, std::span<const HeldRef> reco
 void Holdings::give_up(const StepName& step, std::span<const HeldRef> records, const Holders& heirs) {
   tell_partners(step, records, heirs);
   for (const HeldRef& held : records) drop(held);
+}
+
+// No vote need name that keeper, so an assembler does not ask it, and it would wait for more records.
+void Holdings::leave_to(const StepName& step, std::span<const HeldRef> records, const Holders& keepers) {
+  if (records.empty()) return;
+  std::set<Slot> slots;
+  for (const HeldRef& held : records) slots.insert(held->version.key.slot);
+  const Identity& packer = node_.directory.helper(keepers.front())->identity;
+  node_.rpc.tell(node_.peers.link(packer.address),
+                 Flush{step, {slots.begin(), slots.end()}, packer.id, Need::kComplete});
+  give_up(step, records, keepers);
 }
 
 Task<> Holdings::recover(Stripes& stripes, std::function<void(const HeldRef&)> found) {

@@ -47,15 +47,21 @@ struct Held {
   Holders partners;      // Other helpers that are said to have synced it, the latest last.
   // Those of them that have only a parity of its stripe, each with its row.
   std::vector<std::pair<Incarnation, uint32_t>> parities;
-  Holders spares;  // Those to which this helper has copied it, for want of a partner.
-  // By others than the one who first brought it here.
-  bool is_counted_on = false;
+  Incarnation parity_holder{};   // That has last asked after it, also if that has a copy too.
+  bool doubts_partners = false;  // They are to be asked: it has only heard of one, or has lost one.
+  // A stripe that has lost its copy of this record counts on those that are left, so no other parity may
+  // replace them. The last one could be on the disk of another of its records.
+  bool stays_copied = false;
+  Holders leavers;  // Partners that drain, and have asked this helper to replace their copies or parity.
+  uint32_t times_counted_on = 0;  // By others than the one who first brought it here.
+  bool is_repair = false;         // A helper has brought it here, after its sender had placed it.
+  bool is_in_a_pack = false;      // That is being written.
 
-  [[nodiscard]] bool may_be_released() const { return !is_counted_on && !recovered && !owes_tidying; }
   // Only then may others count on it.
   [[nodiscard]] bool is_on_disk() const { return entry && !is_unsound; }
   // That have the record itself.
   void add_partners(const Holders& others);
+  void remove_partner(Incarnation partner);
   void add_parity(Incarnation holder, uint32_t row);
   [[nodiscard]] Holders partners_with_copies() const;
 };
@@ -94,6 +100,8 @@ class Holdings {
   void drop(const HeldRef& held);
   // Drops records, and tells their partners. They are synced on all `heirs`, or with none, damaged or spare.
   void give_up(const StepName& step, std::span<const HeldRef> records, const Holders& heirs);
+  // The same, and has the first of the `keepers` write them.
+  void leave_to(const StepName& step, std::span<const HeldRef> records, const Holders& keepers);
   // Reads the journal back, and hands each record to `found`.
   Task<> recover(Stripes& stripes, std::function<void(const HeldRef&)> found);
 

@@ -11,7 +11,7 @@ namespace tp {
 enum class Errand : uint8_t {
   kRepair,  // One more copy, in another failure domain if possible. This helper stays their packer.
   kSpread,  // The same, but only in another domain.
-  kPassOn,  // One more copy than helpers may fail, which look after each other.
+  kPassOn,  // One more copy, which replaces this helper's and may be in its domain.
 };
 
 // Syncs records of one step on other helpers, apart from the partners that have them all, and tells those

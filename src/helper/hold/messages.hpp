@@ -1,4 +1,5 @@
-// What the holders of records say to each other, and the assembler to them. Types 48 to 55, 58 to 60 and 63.
+// What the holders of records say to each other, and the assembler to them. Types 48 to 55, 58 to 60, 62,
+// 63, 118, 119 and 123.
 #pragma once
 
 #include "common/async/rpc.hpp"
@@ -72,8 +73,7 @@ struct CanYouGive {
   MSGPACK_DEFINE(to, step, keys)
 };
 
-// For each record, whether the helper has it on its disk, or in a stripe that lacks nothing. It then never
-// takes that copy for a spare.
+// For each record, whether the helper protects it by the parity of a stripe that lacks nothing.
 struct CountOnYou {
   static constexpr uint16_t kType = 58;
   using Reply = std::vector<bool>;
@@ -83,13 +83,78 @@ struct CountOnYou {
   MSGPACK_DEFINE(to, step, records)
 };
 
-// The sender made these copies in a repair, and has since had proof that the earlier holders are all back.
+// From a holder that wants to give up copies, or a parity. See helper/hold/keepers.hpp.
+struct DoYouHave {
+  static constexpr uint16_t kType = 62;
+  enum class Purpose : uint8_t {
+    kCount,  // The asker only looks for a surplus. With any other, it counts on the answer.
+    kDrain,
+    kDropSurplus,
+  };
+  struct Item {
+    StepName step;
+    RecordVersion record;
+    Holders holders;            // That the asker knows to have it.
+    bool wants_copies = false;  // As many as will be missing once the asker has gone.
+    Holders without;            // That have not shown the asker a copy.
+    bool is_for_good = false;   // As Held::stays_copied.
+    MSGPACK_DEFINE(step, record, holders, wants_copies, without, is_for_good)
+  };
+  struct Word {
+    bool has_it = false;  // Synced.
+    bool is_repair = false;
+    Holders partners;              // That are said to have it too.
+    bool misses_a_holder = false;  // Of the item's, so that it would replace a surplus copy at once.
+    bool fails_to_copy = false;
+    uint32_t times_counted_on = 0;
+    MSGPACK_DEFINE(has_it, is_repair, partners, misses_a_holder, fails_to_copy, times_counted_on)
+  };
+  struct Reply {
+    bool drains = false;  // Then nobody may count on it.
+    std::vector<Word> words;
+    MSGPACK_DEFINE(drains, words)
+  };
+  Incarnation to{};
+  Incarnation from{};
+  Purpose purpose = Purpose::kCount;
+  std::vector<Item> items;
+  MSGPACK_DEFINE(to, from, purpose, items)
+};
+
+// The sender has these records. The reply names others that have lately said the same.
+struct WhoElseHas {
+  static constexpr uint16_t kType = 123;
+  using Reply = std::vector<Holders>;
+  Incarnation from{};
+  StepName step;
+  std::vector<RecordVersion> records;
+  MSGPACK_DEFINE(from, step, records)
+};
+
+// From a drainer, whose files for these steps may still reach the store.
+struct TidyAfterMe {
+  static constexpr uint16_t kType = 118;
+  using Reply = NoReply;
+  std::set<StepName> steps;
+  MSGPACK_DEFINE(steps)
+};
+
+// The answer comes at once, and is the error of the last piece if that has failed.
+struct GrowBallast {
+  static constexpr uint16_t kType = 119;
+  using Reply = NoReply;
+  uint64_t bytes = 0;
+  MSGPACK_DEFINE(bytes)
+};
+
+// The sender has these records, and has had proof that their parities protect them again.
 struct ReleaseSpares {
   static constexpr uint16_t kType = 59;
   Incarnation to{};
+  Holders informed;  // The sender, and all that get this notice.
   StepName step;
-  std::vector<RecordVersion> records;
-  MSGPACK_DEFINE(to, step, records)
+  std::vector<std::pair<RecordVersion, uint32_t>> records;  // Each with its times_counted_on before that.
+  MSGPACK_DEFINE(to, informed, step, records)
 };
 
 // It is refused unless the helper can read the step's folder in the store.
@@ -114,9 +179,8 @@ struct StillHolding {
   static constexpr uint16_t kType = 53;
   struct Reply {
     std::vector<bool> held;
-    bool store_failing = false;
     std::vector<uint32_t> copies;  // Of each, on other helpers.
-    MSGPACK_DEFINE(held, store_failing, copies)
+    MSGPACK_DEFINE(held, copies)
   };
   HelperId to;
   Incarnation from{};
@@ -160,3 +224,4 @@ struct Flush {
 }  // namespace tp
 
 MSGPACK_ADD_ENUM(tp::Need)
+MSGPACK_ADD_ENUM(tp::DoYouHave::Purpose)

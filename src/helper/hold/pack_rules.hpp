@@ -30,9 +30,11 @@ constexpr Duration kCrowdedSurveyInterval = 500ms;
 constexpr Duration kPartnerPatience =
     5s;  // A silent packer still has its copy, and may only be short of CPU.
 constexpr Duration kLongestTrust = kLongestWait + 10s;
+constexpr Duration kProofLasts = 1s;    // As long as any partner is counted on without being asked.
+constexpr Duration kLookingRest = 5us;  // After a look at all that it holds, for each thing.
 // How long a repair relies on a store that has not answered, before it turns to other helpers.
 constexpr Duration kStoresTurn = 500ms;
-// A drainer stays to remove a file of its own that has come too late, but not for a write that takes so long.
+// A write that takes so long is taken never to reach the store.
 constexpr Duration kHungWrite = 10s;
 
 // With a helper that is to send or sync so many bytes.

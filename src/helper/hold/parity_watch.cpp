@@ -7,8 +7,6 @@ namespace {
 
 using State = HeldStripe::Member::State;
 
-constexpr Duration kDrainersTrust = 10s;
-
 }  // namespace
 
 void ParityWatch::start() {
@@ -33,6 +31,9 @@ void ParityWatch::look() {
       }
     }
   }
+  size_t unsafe = 0;
+  for (const auto& [disk, records] : by_disk) unsafe += records.size();
+  if (std::exchange(unsafe_, unsafe) > unsafe || !node_.draining()) moved_ = node_.loop.now();
   std::erase_if(holders_,
                 [&](const auto& item) { return !item.second.is_asked && !by_disk.contains(item.first); });
   for (auto& [disk, records] : by_disk) {
@@ -71,14 +72,14 @@ Task<> ParityWatch::ask(uint64_t disk, Identity helper, std::vector<Watched> rec
   const bool is_answered =
       answer && answer->held.size() == records.size() && answer->copies.size() == records.size();
   holder.is_in_doubt |= !is_answered;
-  const bool cannot_wait =
-      is_answered && drain_began_ && (answer->store_failing || now - *drain_began_ > kDrainersTrust);
+  const bool cannot_wait = drain_began_ && now - std::max(moved_, *drain_began_) > kPartnerPatience;
   for (size_t i = 0; i < records.size(); ++i) {
     const auto& [stripe, member] = records[i];
     if (!is_answered || !answer->held[i]) {
       stripes_.note(*stripe, *member, State::kMissing);
     } else {
       member->copies = answer->copies[i];
+      stripe->is_left_to_drainer = cannot_wait;
       const bool is_overdue = cannot_wait || now - stripe->since > kLongestTrust;
       stripes_.note(*stripe, *member, is_overdue ? State::kOverdue : State::kWithHolder);
     }

@@ -39,6 +39,8 @@ class ParityWatch {
   Presence& presence_;
   bool running_ = false;
   std::optional<Instant> drain_began_;
+  size_t unsafe_ = 0;                   // Records, at the last look.
+  Instant moved_;                       // When they last became fewer, in a drain.
   std::map<uint64_t, Holder> holders_;  // By disk.
   Bell look_{node_.loop};
   Scope scope_;

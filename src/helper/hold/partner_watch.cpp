@@ -25,6 +25,12 @@ void PartnerWatch::watch(const Holders& partners) {
   start();
 }
 
+void PartnerWatch::forget_copy(const HeldRef& held, Incarnation helper) {
+  if (is_gone(held) || std::ranges::count(held->partners_with_copies(), helper) == 0) return;
+  held->remove_partner(helper);
+  watchlist_.add(*held, node_.loop.now());
+}
+
 Task<> PartnerWatch::run() {
   for (Instant surveyed = node_.loop.now(); !holdings_.batches().empty();) {
     co_await look_.within(kLookInterval);

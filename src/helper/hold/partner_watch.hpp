@@ -20,6 +20,8 @@ class PartnerWatch {
 
   void await_placing(std::span<const HeldRef> records);
   void watch(const Holders& partners);
+  // That helper has turned out to have none.
+  void forget_copy(const HeldRef& held, Incarnation helper);
   void look_now() const { look_.ring(); }
 
  private:

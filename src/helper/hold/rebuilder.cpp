@@ -27,12 +27,14 @@ bool is_awaited(const HeldStripe& stripe) {
 }  // namespace
 
 Rebuilder::Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence,
-                     TakeOver& take_over)
+                     TakeOver& take_over, StoreRoom& room, LateFiles& late_files)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
       presence_(presence),
       take_over_(take_over),
+      room_(room),
+      late_files_(late_files),
       work_(node.loop),
       changed_(node.loop) {
   scope_.spawn(run());
@@ -186,7 +188,7 @@ Task<Result<PackedBodies>> Rebuilder::look_in_store(const Round& round) {
 }
 
 std::vector<size_t> Rebuilder::to_take(const HeldStripe& stripe) const {
-  std::vector<size_t> positions = unprotected_members(stripe, node_);
+  std::vector<size_t> positions = unprotected_members(stripe);
   for (size_t i = 0; i < stripe.members.size(); ++i) {
     if (stripe.members[i].is_due() && std::ranges::count(positions, i) == 0) positions.push_back(i);
   }
@@ -196,6 +198,9 @@ std::vector<size_t> Rebuilder::to_take(const HeldStripe& stripe) const {
 // Too much of the stripe is out of reach. If that comes to the store too, the assembler can still rebuild the
 // rest.
 Task<Result<>> Rebuilder::leave_in_store(StripeRef held) {
+  const Result<bool> has_room = co_await room_.make_for(held->step, held->size, false);
+  if (!has_room) co_return fail(has_room.error());
+  if (!*has_room) co_return fail(Code::kUnavailable, "the store's ballast is being written");
   if (!is_due(held)) co_return Result<>();
   const Result<Stripe> stripe = co_await stripes_.load(held);
   if (!stripe && stripe.error().code != Code::kCorrupt) co_return fail(stripe.error());
@@ -203,11 +208,9 @@ Task<Result<>> Rebuilder::leave_in_store(StripeRef held) {
     const std::string name =
         fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, ending_of(*stripe));
     held->owes_tidying = true;
-    ++puts_;
-    last_put_ = node_.loop.now();
+    const std::shared_ptr<void> writing = late_files_.note_write(held->step);
     const Result<> written =
         co_await node_.in_store(Lane::kBulk, put_step_file, held->step, name, encode_stripe(*stripe));
-    --puts_;
     if (!written) co_return written;
   }
   node_.count(stripe ? "stripe_left_in_store" : "record_damaged");

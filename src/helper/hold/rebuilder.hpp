@@ -8,7 +8,8 @@ namespace tp {
 
 class Rebuilder {
  public:
-  Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, TakeOver& take_over);
+  Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, TakeOver& take_over,
+            StoreRoom& room, LateFiles& late_files);
 
   // Call it when the stripes have changed.
   void wake();
@@ -16,9 +17,6 @@ class Rebuilder {
   bool want(const Flush& request);
   // Ends once that is so, or with the reason why not.
   Task<Result<>> await(Flush request);
-  // True while a stripe is on its way to the store, whose writer may have to remove it again, unless it
-  // hangs.
-  [[nodiscard]] bool writing() const { return puts_ > 0 && node_.loop.now() <= last_put_ + kHungWrite; }
 
  private:
   struct Round {
@@ -42,12 +40,12 @@ class Rebuilder {
   Stripes& stripes_;
   Presence& presence_;
   TakeOver& take_over_;
+  StoreRoom& room_;
+  LateFiles& late_files_;
   // What it last took beyond the limit for intake: for any step, and for an awaited one.
   std::array<std::vector<HeldRef>, 2> in_margin_;
   std::optional<Error> failure_;  // Of the last round.
   uint64_t good_rounds_ = 0;
-  int puts_ = 0;      // In progress.
-  Instant last_put_;  // When one last began.
   uint64_t last_name_ = 0;
   Bell work_;
   Signal changed_;

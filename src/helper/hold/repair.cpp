@@ -5,8 +5,7 @@
 namespace tp {
 namespace {
 
-constexpr size_t kLeastJobs = 3;         // Under way: one to be read, one to be sent and one to be synced.
-constexpr Duration kPlanningRest = 5us;  // For each thing that a plan has looked at, before the next.
+constexpr size_t kLeastJobs = 3;  // Under way: one to be read, one to be sent and one to be synced.
 constexpr Duration kLongestCopyPause = 1s;
 constexpr Duration kLongestRebuildPause = 5s;  // Any news of the stripe's holders ends it.
 constexpr Duration kWorthALogLine = 1s;
@@ -18,16 +17,16 @@ bool Repair::Flow::has_room(Instant now) {
 }
 
 Repair::Repair(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, Watchlist& watchlist,
-               TakeOver& take_over, CopyElsewhere copy, std::function<bool()> store_is_stuck)
+               TakeOver& take_over, PassingOn& passing_on, CopyElsewhere copy)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
       presence_(presence),
       watchlist_(watchlist),
       take_over_(take_over),
+      passing_on_(passing_on),
       copy_(std::move(copy)),
-      store_is_stuck_(std::move(store_is_stuck)),
-      planner_(node, holdings, stripes, presence),
+      planner_(node, holdings, stripes, presence, passing_on),
       stripe_copier_(node, stripes, presence),
       work_(node.loop) {
   scope_.spawn(run());
@@ -40,7 +39,7 @@ void Repair::wake() {
 
 Task<> Repair::run() {
   const auto next_plan = [this] {
-    const Duration rest = kPlanningRest * static_cast<int64_t>(plan_.looked_at);
+    const Duration rest = kLookingRest * static_cast<int64_t>(plan_.looked_at);
     if (is_outdated_) return planned_ + rest;
     return plan_.has_more ? planned_ + std::max(rest, kLookInterval) : Instant::max();
   };
@@ -54,10 +53,8 @@ Task<> Repair::run() {
 
 void Repair::make_plan() {
   const Instant exposed_since = plan_.exposure.since;
-  const bool passes_all_on = node_.draining() && store_is_stuck_();
   const std::set<StepName>& listed = watchlist_.steps();
-  plan_ = planner_.plan(passes_all_on ? holdings_.steps() : std::vector(listed.begin(), listed.end()),
-                        passes_all_on);
+  plan_ = planner_.plan(node_.draining() ? holdings_.steps() : std::vector(listed.begin(), listed.end()));
   plan_.has_more |= node_.draining();
   planned_ = node_.loop.now();
   is_outdated_ = false;
@@ -99,9 +96,7 @@ Task<bool> Repair::rebuild(RepairJob job) {
     stripe->rebuilding.is_under_way = true;
     exposed_since = std::min(exposed_since, stripe->exposed_since);
   }
-  const TakeOver::Choice choose = [this](const HeldStripe& stripe) {
-    return unprotected_members(stripe, node_);
-  };
+  const TakeOver::Choice choose = unprotected_members;
   take_over_.note_held(job.step, job.stripes);
   Sources sources(node_, holdings_, stripes_, presence_, std::nullopt);
   Result<TakeOver::Outcome> outcome = co_await take_over_.take(job.stripes, choose, sources);
@@ -130,7 +125,10 @@ Task<bool> Repair::copy_records(RepairJob job, std::optional<Loaded> loaded) {
   Errand errand = job.remedy == Remedy::kSpread ? Errand::kSpread : Errand::kRepair;
   if (node_.draining()) errand = Errand::kPassOn;
   for (const HeldRef& held : job.records) held->copying.is_under_way = true;
-  if (!loaded) loaded = co_await holdings_.load(job.records);
+  if (!loaded) {
+    const std::shared_ptr<void> reading = passing_on_.note_reading();
+    loaded = co_await holdings_.load(job.records);
+  }
   std::vector<Holders> placed;
   if (!loaded->held.empty()) placed = co_await copy_(std::move(loaded->records), errand, job.partners);
   std::map<Holders, std::vector<HeldRef>> by_holders;
@@ -154,18 +152,9 @@ void Repair::note_copies(const RepairJob& job, Errand errand, const Holders& hol
     if (helper != nullptr && !stored.records.empty())
       node_.rpc.tell(node_.peers.link(helper->identity.address), stored);
   }
-  if (errand == Errand::kPassOn) {
-    node_.count("record_passed_to_peers", records.size());
-    have_written(job.step, records, holders.front());
-    return holdings_.give_up(job.step, records, holders);
-  }
+  if (errand == Errand::kPassOn) return passing_on_.note_sent(records, holders);
   node_.count(errand == Errand::kSpread ? "record_spread" : "record_repaired", records.size());
-  for (const HeldRef& held : records) {
-    for (const Incarnation holder : holders) {
-      if (std::ranges::count(held->partners, holder) == 0) add_partners(held->spares, {holder});
-    }
-    held->add_partners(holders);
-  }
+  for (const HeldRef& held : records) held->add_partners(holders);
   if (job.partners.empty() || job.partners.size() + holders.size() < node_.directory.failures()) return;
   GivenUp notice{job.step, {}, node_.self.incarnation, {node_.self.incarnation}};
   for (const Holders& some : {job.partners, holders})
@@ -179,16 +168,6 @@ void Repair::note_copies(const RepairJob& job, Errand errand, const Holders& hol
     notice.records = std::move(versions);
     node_.rpc.tell(node_.peers.link(address), notice);
   }
-}
-
-// No vote names an heir, so an assembler does not ask it, and it would wait for more records of the step.
-void Repair::have_written(const StepName& step, std::span<const HeldRef> records, Incarnation heir) {
-  const HelperEntry* helper = node_.directory.helper(heir);
-  if (helper == nullptr) return;
-  std::set<Slot> slots;
-  for (const HeldRef& held : records) slots.insert(held->version.key.slot);
-  node_.rpc.tell(node_.peers.link(helper->identity.address),
-                 Flush{step, {slots.begin(), slots.end()}, helper->identity.id, Need::kComplete});
 }
 
 Task<bool> Repair::copy_stripe(StripeRef stripe) {

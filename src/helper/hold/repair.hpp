@@ -12,9 +12,8 @@ namespace tp {
 
 class Repair {
  public:
-  // While `store_is_stuck`, a drainer passes all its records on.
   Repair(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, Watchlist& watchlist,
-         TakeOver& take_over, CopyElsewhere copy, std::function<bool()> store_is_stuck);
+         TakeOver& take_over, PassingOn& passing_on, CopyElsewhere copy);
 
   // Call it when something may have lost its protection, or a drain has begun.
   void wake();
@@ -46,7 +45,6 @@ class Repair {
   Task<bool> copy_stripe(StripeRef stripe);
   void note_copies(const RepairJob& job, Errand errand, const Holders& holders,
                    const std::vector<HeldRef>& records);
-  void have_written(const StepName& step, std::span<const HeldRef> records, Incarnation heir);
 
   Node& node_;
   Holdings& holdings_;
@@ -54,8 +52,8 @@ class Repair {
   Presence& presence_;
   Watchlist& watchlist_;
   TakeOver& take_over_;
+  PassingOn& passing_on_;
   CopyElsewhere copy_;
-  std::function<bool()> store_is_stuck_;
   RepairPlanner planner_;
   StripeCopier stripe_copier_;
   RepairPlan plan_;

@@ -24,13 +24,13 @@ RepairJob& job_for(std::deque<RepairJob>& jobs, Remedy remedy, const StepName& s
 
 // The store takes the oldest steps first, so repair takes the newest, and little is done twice. Likewise
 // it begins at the other end with what is another helper's to repair.
-RepairPlan RepairPlanner::plan(std::span<const StepName> steps, bool passes_all_on) {
+RepairPlan RepairPlanner::plan(std::span<const StepName> steps) {
   RepairPlan plan{.bears = node_.directory.failures(), .has_more = !steps.empty()};
   for (const auto& [step, stripes] : stripes_.by_step()) {
     for (const StripeRef& stripe : stripes) add_stripe(plan, stripe);
   }
   for (const StepName& step : steps) {
-    for (const auto& [version, held] : holdings_.batches().at(step)) add_record(plan, held, passes_all_on);
+    for (const auto& [version, held] : holdings_.batches().at(step)) add_record(plan, held);
   }
   std::ranges::stable_sort(plan.urgent, {}, [](const RepairJob& job) {
     return std::tuple(job.remedy == Remedy::kPassOn, job.is_retry, job.is_anothers, job.partners.size(),
@@ -41,7 +41,7 @@ RepairPlan RepairPlanner::plan(std::span<const StepName> steps, bool passes_all_
 
 void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
   const Instant now = node_.loop.now();
-  const std::vector<size_t> wanted = unprotected_members(*stripe, node_);
+  const std::vector<size_t> wanted = unprotected_members(*stripe);
   const Cover cover = cover_of(*stripe);
   ++plan.looked_at;
   plan.has_more |= !wanted.empty() || stripe->stuck_since || stripe->is_outdated;
@@ -90,7 +90,7 @@ void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
   }
 }
 
-void RepairPlanner::add_record(RepairPlan& plan, const HeldRef& held, bool passes_on) {
+void RepairPlanner::add_record(RepairPlan& plan, const HeldRef& held) {
   const Instant now = node_.loop.now();
   ++plan.looked_at;
   if (held->recovered && held->partners.empty()) plan.bears = 0;
@@ -103,19 +103,31 @@ void RepairPlanner::add_record(RepairPlan& plan, const HeldRef& held, bool passe
   const size_t bears = std::max(cover.partners.size(), lacks_a_copy ? parities_of(*held) : 0);
   if (cover.lack != Cover::Lack::kNothing) plan.bears = std::min(plan.bears, bears);
   note_exposure(plan, held->exposed_since, lacks_a_copy && bears == 0 ? held->size : 0);
-  held->lacks_since = lacks_a_copy ? std::min(held->lacks_since, now) : Instant::max();
+  if (node_.draining()) return pass_on(plan, held, lacks_a_copy);
 
-  // A drainer counts on no earlier partner, which may be draining too and counting on this helper.
-  if (node_.draining()) cover.partners.clear();
-  const bool spreads =
-      cover.lack == Cover::Lack::kDomain && !node_.draining() && presence_.is_there(held->packer) == false;
-  if (!lacks_a_copy && !spreads && !passes_on) return;
-  const bool is_anothers = lacks_a_copy && falls_to_one_of(cover.partners, held->version.bytes);
+  if (!held->leavers.empty()) cover = cover_without(*held, held->leavers);
+  const bool needs_a_copy = cover.lack == Cover::Lack::kCopy;
+  held->lacks_since = needs_a_copy ? std::min(held->lacks_since, now) : Instant::max();
+  const bool spreads = cover.lack == Cover::Lack::kDomain &&
+                       (!held->leavers.empty() || presence_.is_there(held->packer) == false);
+  if (!needs_a_copy && !spreads) return;
+  const bool is_anothers = needs_a_copy && falls_to_one_of(cover.partners, held->version.bytes);
   if (is_anothers && now - held->lacks_since < kAnothersTurn) return;
   if (!held->copying.may_begin(now) || !has_helpers_besides(cover.partners)) return;
   const Remedy remedy = lacks_a_copy ? Remedy::kCopy : spreads ? Remedy::kSpread : Remedy::kPassOn;
   RepairJob& job = job_for(spreads ? plan.spreading : plan.urgent, remedy, held->step, held->copying,
                            is_anothers, cover.partners);
+  job.records.push_back(held);
+  job.memory += held->memory;
+}
+
+// What the store may be about to take comes last, so that the link carries little twice.
+void RepairPlanner::pass_on(RepairPlan& plan, const HeldRef& held, bool lacks_a_copy) {
+  if (!held->copying.may_begin(node_.loop.now()) || !has_helpers_besides({})) return;
+  const std::optional<PassingOn::Order> order = passing_on_.order_for(*held);
+  if (!order) return;
+  RepairJob& job = job_for(plan.urgent, lacks_a_copy ? Remedy::kCopy : Remedy::kPassOn, held->step,
+                           held->copying, order->is_again || held->is_in_a_pack, order->partners);
   job.records.push_back(held);
   job.memory += held->memory;
 }
@@ -134,25 +146,30 @@ void RepairPlanner::note_exposure(RepairPlan& plan, Instant& since, uint64_t byt
   plan.exposure.since = std::min(plan.exposure.since, since);
 }
 
-size_t RepairPlanner::parities_of(const Held& held) {
+size_t RepairPlanner::parities_of(const Held& held, const Holders& leavers) {
   std::set<uint32_t> rows;
   for (const auto& [holder, row] : held.parities) {
-    if (presence_.is_there(holder) != false) rows.insert(row);
+    if (presence_.is_there(holder) != false && std::ranges::count(leavers, holder) == 0) rows.insert(row);
   }
   return rows.size();
 }
 
+Cover RepairPlanner::cover_of(const Held& held) { return cover_without(held, {}); }
+
 // A copy and a parity do not add up: two records of a stripe may each be copied to the other's helper.
-Cover RepairPlanner::cover_of(const Held& held) {
-  if (held.repair_due > node_.loop.now() || parities_of(held) >= node_.directory.failures()) return {};
-  return cover_by(held.partners_with_copies(), node_, presence_);
+Cover RepairPlanner::cover_without(const Held& held, const Holders& leavers) {
+  if (held.repair_due > node_.loop.now() || parities_of(held, leavers) >= node_.directory.failures())
+    return {};
+  Holders partners = held.partners_with_copies();
+  for (const Incarnation leaver : leavers) std::erase(partners, leaver);
+  return cover_by(partners, node_, presence_);
 }
 
 Cover RepairPlanner::cover_of(const HeldStripe& stripe) {
   // If it is at its own limit, so are the others, and they need their room for records.
   const bool is_full = node_.draining() ? holdings_.disk_full() : holdings_.only_disk_is_short();
   if (!stripe.entry || (!stripe.stuck_since && !stripe.finds_no_room && !is_full)) return {};
-  if (node_.draining() && (stripe.stuck_since || !unprotected_members(stripe, node_).empty()))
+  if (node_.draining() && (stripe.stuck_since || !unprotected_members(stripe).empty()))
     return {Cover::Lack::kCopy};
   return stripe.lacks_a_record() ? cover_by(stripe.partners, node_, presence_) : Cover();
 }

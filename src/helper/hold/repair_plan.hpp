@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "helper/hold/cover.hpp"
-#include "helper/hold/holdings.hpp"
+#include "helper/hold/passing_on.hpp"
 
 namespace tp {
 
@@ -14,7 +14,7 @@ enum class Remedy : uint8_t {
   kRebuild,     // A stripe's unprotected records. Any of several disks' loss would destroy them.
   kCopy,        // Records that are on too few disks.
   kCopyStripe,  // It is all that there is of a record.
-  kPassOn,      // A drainer's records, which have their copies.
+  kPassOn,      // Records that have their copies, but one of those is on a drainer.
   kSpread,      // Records that are on enough disks, but in too few failure domains.
 };
 
@@ -48,12 +48,13 @@ struct RepairPlan {
 
 class RepairPlanner {
  public:
-  RepairPlanner(Node& node, const Holdings& holdings, const Stripes& stripes, Presence& presence)
-      : node_(node), holdings_(holdings), stripes_(stripes), presence_(presence) {}
+  RepairPlanner(Node& node, const Holdings& holdings, const Stripes& stripes, Presence& presence,
+                PassingOn& passing_on)
+      : node_(node), holdings_(holdings), stripes_(stripes), presence_(presence), passing_on_(passing_on) {}
 
-  // For all stripes, and the records of `steps`, which are in order. With `passes_all_on` a drainer gives all
-  // of those to others. It notes in each since when it has been exposed.
-  RepairPlan plan(std::span<const StepName> steps, bool passes_all_on);
+  // For all stripes, and the records of `steps`, which are in order. It notes in each since when it has been
+  // exposed.
+  RepairPlan plan(std::span<const StepName> steps);
   // By copies of the record. It lacks nothing while it has a parity for each failure instead.
   [[nodiscard]] Cover cover_of(const Held& held);
   // By the stripe's own copies, which it needs only if it is stuck, or another helper must rebuild it.
@@ -63,8 +64,10 @@ class RepairPlanner {
 
  private:
   void add_stripe(RepairPlan& plan, const StripeRef& stripe);
-  void add_record(RepairPlan& plan, const HeldRef& held, bool passes_on);
-  [[nodiscard]] size_t parities_of(const Held& held);
+  void add_record(RepairPlan& plan, const HeldRef& held);
+  void pass_on(RepairPlan& plan, const HeldRef& held, bool lacks_a_copy);
+  [[nodiscard]] Cover cover_without(const Held& held, const Holders& leavers);
+  [[nodiscard]] size_t parities_of(const Held& held, const Holders& leavers = {});
   [[nodiscard]] bool falls_to_one_of(const Holders& others, uint64_t lot) const;
   void note_exposure(RepairPlan& plan, Instant& since, uint64_t bytes) const;
 
@@ -72,6 +75,7 @@ class RepairPlanner {
   const Holdings& holdings_;
   const Stripes& stripes_;
   Presence& presence_;
+  PassingOn& passing_on_;
 };
 
 }  // namespace tp

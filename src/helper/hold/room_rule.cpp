@@ -104,32 +104,21 @@ Result<> check_next_or_free(Store& store, const StepName& step, uint64_t bytes) 
   });
 }
 
-Result<uint64_t> make_room(Store& store, const StepName& step, const RoomWanted& wanted) {
-  std::optional<uint64_t> own;
-  uint64_t all = 0;
-  for (uint64_t seed = wanted.seed;;) {
-    const Result<bool> next = is_next(store, step);  // It may become so while the ballast grows.
-    if (!next || *next) return next.map([&](bool /*next*/) { return own.value_or(0); });
-    if (!own) {
-      Result<uint64_t> needed = ballast_before(store, step, wanted.bytes);
-      if (!needed) return needed;
-      own = *needed;
-      all = *own + wanted.ballast_of_other_runs;
-    }
-    Result<bool> is_ready = grow_step_ballast(store, all, seed = mix(seed, 1));
-    if (is_ready == true && wanted.has_lacked_room && all > 0)
-      is_ready = fits_beside_step_ballast(store, wanted.bytes, all, seed);
-    if (!is_ready && is_ready.error().code == Code::kDenied) return 0;  // No wait would change that.
-    if (!is_ready || *is_ready) return is_ready.map([&](bool /*is_ready*/) { return *own; });
-  }
+Result<RoomFound> look_for_room(Store& store, const StepName& step, const RoomWanted& wanted) {
+  const Result<bool> next = is_next(store, step);
+  if (!next || *next) return next.map([](bool /*next*/) { return RoomFound(); });
+  const Result<uint64_t> own = ballast_before(store, step, wanted.bytes);
+  if (!own) return fail(own.error());
+  const uint64_t all = *own + wanted.ballast_of_other_runs;
+  Result<bool> is_ready = has_step_ballast_of(store, all);
+  if (is_ready == true && wanted.has_lacked_room && all > 0)
+    is_ready = fits_beside_step_ballast(store, wanted.bytes, all, wanted.seed);
+  if (!is_ready && is_ready.error().code == Code::kDenied) return RoomFound();  // No wait would change that.
+  return is_ready.map([&](bool ready) { return RoomFound{*own, ready ? std::nullopt : std::optional(all)}; });
 }
 
 Result<> put_in_room(Store& store, const StepName& step, const std::string& key, const Buffers& contents,
                      uint64_t leaves_free) {
-  if (key.ends_with(layout::kStripeSuffix)) {
-    const Result<uint64_t> room = make_room(store, step, {total_size(contents), checksum(bytes_of(key))});
-    if (!room) return fail(room.error());
-  }
   Result<> written = store.put_leaving(key, contents, leaves_free);
   if (written || written.error().code != Code::kNoSpace || !is_next(store, step).value_or(false))
     return written;

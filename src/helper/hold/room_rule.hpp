@@ -18,12 +18,16 @@ struct RoomWanted {
   bool has_lacked_room = false;  // So the store is likely to be full, and a next step to drop the ballast.
 };
 
-// Call it before a file is written for the step. kNoSpace if that must wait. Gives the bytes of ballast that
-// the run relies on.
-Result<uint64_t> make_room(Store& store, const StepName& step, const RoomWanted& wanted);
+struct RoomFound {
+  uint64_t ballast = 0;             // That the run relies on.
+  std::optional<uint64_t> grow_to;  // The file must wait until there is so much, for all runs.
+};
 
-// Writes a pack or a stripe. One of a next step takes the ballast's room if it must. Any other pack must have
-// had make_room(); a stripe gets it here. `leaves_free` is as in Store::put_leaving().
+// Call it before a file is written for the step. kNoSpace if that does not fit beside the ballast.
+Result<RoomFound> look_for_room(Store& store, const StepName& step, const RoomWanted& wanted);
+
+// Writes a pack or a stripe. One of a next step takes the ballast's room if it must. Any other must have had
+// look_for_room(). `leaves_free` is as in Store::put_leaving().
 Result<> put_in_room(Store& store, const StepName& step, const std::string& key, const Buffers& contents,
                      uint64_t leaves_free = 0);
 

@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kLongWait = 10s;  // Most records are stored sooner. It is also the time between rounds.
 constexpr int kRestsForARead = 15;
-constexpr Duration kLongestRest = 1s;  // A read may have waited for a pause or a hung disk.
+constexpr Duration kLongestScrubRest = 1s;  // A read may have waited for a pause or a hung disk.
 
 }  // namespace
 
@@ -50,7 +50,7 @@ Task<> Scrubber::check(Journal::EntryId entry, std::function<void(const Result<>
   journal_.verify(entry, outcomes.sink());
   const Result<> outcome = co_await outcomes;
   note(outcome);
-  co_await sleep(node_.loop, std::min(kRestsForARead * (node_.loop.now() - began), kLongestRest));
+  co_await sleep(node_.loop, std::min(kRestsForARead * (node_.loop.now() - began), kLongestScrubRest));
 }
 
 }  // namespace tp

@@ -1,5 +1,7 @@
-// Undoes the repair for a helper that was only away, when staging space is short. Otherwise its copies would
-// keep the room that the repair of a real loss needs.
+// The repair of a stripe turns its records into copies, which take more room than their parity. If the helper
+// was only away, they would keep the room that the repair of a real loss needs. So when staging space is
+// short the parity takes such a record back, and the record's holder then releases the other copies, its
+// *spares*.
 #pragma once
 
 #include "helper/hold/partner_watch.hpp"
@@ -9,37 +11,27 @@ namespace tp {
 
 class Spares {
  public:
-  Spares(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, Watchlist& watchlist,
-         PartnerWatch& watch, const DiskWatch& disk);
+  Spares(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, PartnerWatch& watch,
+         const DiskWatch& disk);
 
-  // Call it when a record has been put on the watchlist.
+  // Call it when something may have been repaired.
   void start();
   // The caller has checked that this helper is the one that is asked, and that its disk works.
   CountOnYou::Reply vouch(const CountOnYou& question);
 
  private:
-  // A record, and those who protected it before its repair.
-  struct Case {
-    HeldRef held;
-    Holders spares;
-    Holders witnesses;
-    StripeRef stripe;  // If this helper has rebuilt the record, so that its own copy goes too.
-    bool operator==(const Case&) const = default;
-  };
-
   Task<> run();
-  [[nodiscard]] std::map<RecordVersion, StripeRef> whole_stripes(const StepName& step);
-  [[nodiscard]] std::optional<Case> case_of(const HeldRef& held, const StripeRef& stripe);
-  Task<> see_to(StepName step);
-  void undo(const StepName& step, std::span<const Case> cases);
+  [[nodiscard]] Incarnation holder_of(const HeldStripe::Member& member) const;
+  [[nodiscard]] std::set<RecordVersion> whole_stripes(const StepName& step);
+  Task<> take_back(Incarnation holder, std::vector<std::pair<StripeRef, size_t>> members);
+  [[nodiscard]] bool has_spares(const Held& held);
+  Task<> release(StepName step, Incarnation parity_holder, std::vector<HeldRef> records);
   void on_release(const ReleaseSpares& notice, const Caller& caller);
-  void give_up(const StepName& step, std::span<const HeldRef> records);
 
   Node& node_;
   Holdings& holdings_;
   Stripes& stripes_;
   Presence& presence_;
-  Watchlist& watchlist_;
   PartnerWatch& watch_;
   const DiskWatch& disk_;
   bool running_ = false;

@@ -15,8 +15,11 @@ constexpr Duration kBallastLookInterval = 2s;
 
 }  // namespace
 
-StoreRoom::StoreRoom(Node& node, const Holdings& holdings, UserMeter& users)
-    : node_(node), holdings_(holdings), users_(users) {
+StoreRoom::StoreRoom(Node& node, const Holdings& holdings, UserMeter& users, std::function<bool()> is_packing)
+    : node_(node),
+      holdings_(holdings),
+      users_(users),
+      grower_(node, std::move(is_packing), [this] { watch_ballast(); }) {
   // The helpers that wrote the ballast may have gone by the time that the pool is idle.
   node_.directory.observe([this] {
     if (node_.directory.helpers_changed() && node_.is_oldest()) watch_ballast();
@@ -74,32 +77,36 @@ Task<bool> StoreRoom::room_is_scarce() {
   co_return !is_ample && is_tight(space);
 }
 
-Task<Result<>> StoreRoom::make_for(StepName step, uint64_t bytes, bool has_lacked_room) {
+Task<Result<bool>> StoreRoom::make_for(StepName step, uint64_t bytes, bool has_lacked_room) {
   users_.note_active(node_.directory.owner_of(step.run));
   if (leaves_free(step.run) == UINT64_MAX) co_await await_allowance(step.run);
   if (std::exchange(was_full_, false)) {
     const Result<> restored = co_await node_.in_store(Lane::kBulk, restore_control_ballast);
     was_full_ = was_full_ || !restored;
   }
-  if (step.step == 0) co_return Result<>();
+  if (step.step == 0) co_return true;
   const bool moves = co_await is_moving(step);
   if (const uint64_t kept = users_.allowances().last_part(node_.directory.owner_of(step.run)); kept > 0) {
     const Result<> may = co_await node_.in_store(Lane::kBulk, check_next_or_free, step, kept + bytes);
-    if (!may) co_return may;
+    if (!may) co_return fail(may.error());
   }
   bool is_scarce = false;
   if (moves || ballast_.size() > ballast_.count(step.run)) is_scarce = co_await room_is_scarce();
   if (moves) ballast_.erase(step.run);
-  if (moves && !is_scarce && node_.loop.now() >= wary_until_) co_return Result<>();
+  if (moves && !is_scarce && node_.loop.now() >= wary_until_) co_return true;
   RoomWanted wanted{bytes, node_.loop.random(), 0, has_lacked_room};
   std::erase_if(ballast_, [this](const auto& item) { return !node_.directory.run(item.first); });
   // Otherwise one run's ballast does for all.
   for (const auto& [run, its] : ballast_)
     wanted.ballast_of_other_runs += is_scarce && run != step.run ? its : 0;
-  const Result<uint64_t> ballast = co_await node_.in_store(Lane::kBulk, make_room, step, wanted);
-  if (ballast.value_or(0) > 0) ballast_[step.run] = *ballast;
-  if (ballast != 0U) watch_ballast();
-  co_return ballast.map([](uint64_t /*bytes*/) {});
+  const Result<RoomFound> found = co_await node_.in_store(Lane::kBulk, look_for_room, step, wanted);
+  if (!found || found->ballast > 0) watch_ballast();
+  if (!found) co_return fail(found.error());
+  if (found->ballast > 0) ballast_[step.run] = found->ballast;
+  if (!found->grow_to) co_return true;
+  const Result<> grows = co_await grower_.wish(*found->grow_to);
+  if (!grows && grows.error().code == Code::kDenied) co_return true;  // No wait would change that.
+  co_return grows.map([] { return false; });
 }
 
 void StoreRoom::watch_ballast() {

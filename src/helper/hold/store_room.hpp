@@ -2,6 +2,7 @@
 // the run's ledger shows that the run moves.
 #pragma once
 
+#include "helper/hold/ballast_grower.hpp"
 #include "helper/hold/holdings.hpp"
 #include "helper/node/user_meter.hpp"
 
@@ -9,14 +10,15 @@ namespace tp {
 
 class StoreRoom {
  public:
-  StoreRoom(Node& node, const Holdings& holdings, UserMeter& users);
+  StoreRoom(Node& node, const Holdings& holdings, UserMeter& users, std::function<bool()> is_packing);
 
   // After a write that failed, or for records from an earlier life: a backlog may meet a store with little
   // room.
   void note_backlog();
   void note_no_space();
-  // Call it before writing a pack of this step. kNoSpace if that must wait.
-  Task<Result<>> make_for(StepName step, uint64_t bytes, bool has_lacked_room);
+  // Call it before writing a pack of this step. False while ballast is being written for it, and kNoSpace if
+  // it must wait for room.
+  Task<Result<bool>> make_for(StepName step, uint64_t bytes, bool has_lacked_room);
   // What a pack of the run must leave to other users. An owner of whom nothing is known yet leaves the most.
   [[nodiscard]] uint64_t leaves_free(const RunId& run) const {
     return users_.allowances().leaves_free(node_.directory.owner_of(run)).value_or(UINT64_MAX);
@@ -41,6 +43,7 @@ class StoreRoom {
   Node& node_;
   const Holdings& holdings_;
   UserMeter& users_;
+  BallastGrower grower_;
   std::map<RunId, StepIndex> gaps_;    // The step for which each run last had packs of later ones held here.
   std::map<RunId, uint64_t> ballast_;  // What each run that does not move last relied on.
   Instant wary_until_;

@@ -105,6 +105,7 @@ void Stripes::note_fellows(const StepName& step, std::span<const RecordKey> reco
 
 void Stripes::note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Member::State state) const {
   if (member.is_safe() || std::exchange(member.state, state) == state) return;
+  member.was_missing = member.is_missing();
   held.rebuilding.start_afresh();
   held.storing.start_afresh();
   on_doubt();
@@ -143,6 +144,18 @@ void Stripes::abandon(const StripeRef& held) {
 bool Stripes::was_abandoned(const StepName& step, const RecordKey& key) const {
   const auto run = abandoned_.find(step.run);
   return run != abandoned_.end() && run->second.contains({step.step, key});
+}
+
+std::vector<uint64_t> Stripes::disks_relieved_of(const StepName& step, const RecordVersion& record) const {
+  std::vector<uint64_t> disks;
+  const auto stripes = by_step_.find(step);
+  if (stripes == by_step_.end()) return disks;
+  for (const StripeRef& stripe : stripes->second) {
+    for (const HeldStripe::Member& member : stripe->members) {
+      if (member.version == record && member.is_safe()) disks.push_back(member.disk);
+    }
+  }
+  return disks;
 }
 
 bool Stripes::has_had_any() const { return !by_step_.empty() || !abandoned_.empty(); }

@@ -27,7 +27,8 @@ struct HeldStripe {
     Holders heirs;  // That it was passed on to.
     State state = State::kWithHolder;
     bool awaited = false;  // By an assembler.
-    uint32_t copies = 0;   // Besides its holder's, as that has last said.
+    bool was_missing = false;
+    uint32_t copies = 0;  // Besides its holder's, as that has last said.
 
     [[nodiscard]] bool is_safe() const { return state == State::kSafe; }
     [[nodiscard]] bool is_missing() const { return state == State::kMissing; }
@@ -42,12 +43,13 @@ struct HeldStripe {
   uint32_t row = 0;
   Holders fellows;  // That have its other parities. A restart forgets them, and the parities then meet in the
                     // store.
-  bool is_outdated = false;    // The pool has been set to bear more failures than it has parities.
-  bool owes_tidying = false;   // As Held::owes_tidying.
-  bool is_unsound = false;     // Its entry failed its last check.
-  bool finds_no_room = false;  // For its records on this disk, which is full, fails or hangs.
-  Holders partners;            // Other helpers that have synced it.
-  Attempts rebuilding;         // These two are repair's.
+  bool is_outdated = false;         // The pool has been set to bear more failures than it has parities.
+  bool owes_tidying = false;        // As Held::owes_tidying.
+  bool is_unsound = false;          // Its entry failed its last check.
+  bool finds_no_room = false;       // For its records on this disk, which is full, fails or hangs.
+  bool is_left_to_drainer = false;  // This helper drains, and the holders neither store nor copy the records.
+  Holders partners;                 // Other helpers that have synced it.
+  Attempts rebuilding;              // These two are repair's.
   Attempts copying;
   Attempts storing;
   Instant exposed_since = Instant::max();
@@ -90,6 +92,9 @@ class Stripes {
 
   [[nodiscard]] const std::map<StepName, std::vector<StripeRef>>& by_step() const { return by_step_; }
   [[nodiscard]] std::vector<StripeRef> of(const StepName& step) const;
+  // The disks that were to have this record, by the stripes for which it is safe without them.
+  [[nodiscard]] std::vector<uint64_t> disks_relieved_of(const StepName& step,
+                                                        const RecordVersion& record) const;
   // By the hash of its records. Null if there is none.
   [[nodiscard]] StripeRef find(const StepName& step, uint64_t hash, std::optional<uint32_t> row = {}) const;
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }

@@ -18,14 +18,13 @@ void trim_to(uint64_t room, std::vector<Obtained>& obtained) {
 
 }  // namespace
 
-std::vector<size_t> unprotected_members(const HeldStripe& stripe, const Node& node) {
+std::vector<size_t> unprotected_members(const HeldStripe& stripe) {
   // Their holders count on each helper that has the stripe, so each takes them over.
-  const bool takes_all = stripe.protects_nothing();
+  const bool takes_all = stripe.protects_nothing() || stripe.is_left_to_drainer;
   std::vector<size_t> positions;
   for (size_t i = 0; i < stripe.members.size(); ++i) {
     const HeldStripe::Member& member = stripe.members[i];
-    if (!member.is_safe() && (takes_all || member.is_missing() || (member.is_due() && node.draining())))
-      positions.push_back(i);
+    if (!member.is_safe() && (takes_all || member.is_missing())) positions.push_back(i);
   }
   return positions;
 }
@@ -38,7 +37,7 @@ void TakeOver::note_held(const StepName& step, std::span<const StripeRef> stripe
       if (held && held->is_on_disk() && member.is_due()) records.push_back(held);
     }
   }
-  for (const HeldRef& held : records) held->is_counted_on = true;
+  for (const HeldRef& held : records) ++held->times_counted_on;
   adopt(step, records);
 }
 
@@ -86,6 +85,7 @@ Task<Result<Loaded>> TakeOver::keep(StepName step, std::vector<Obtained> obtaine
   for (const Obtained& one : obtained) records.push_back(one.record);
   const Inbox<Result<>> synced(node_.loop);
   const std::vector<HeldRef> added = holdings_.add(std::move(records), synced.sink());
+  for (const HeldRef& held : added) held->is_repair = true;
   const std::optional<Result<>> outcome = co_await synced.within(kPartnerPatience);
   if (outcome) co_return outcome->map([&] { return adopt_synced(step, std::move(obtained)); });
   scope_.spawn(adopt_late(step, std::move(obtained), synced));

@@ -7,7 +7,7 @@
 namespace tp {
 
 // The positions of the members that the stripe no longer protects, or will not once this helper has drained.
-std::vector<size_t> unprotected_members(const HeldStripe& stripe, const Node& node);
+std::vector<size_t> unprotected_members(const HeldStripe& stripe);
 
 class TakeOver {
  public:

@@ -13,6 +13,7 @@ class Watchlist {
 
   // Repair sees to the record from `due` on.
   void add(Held& held, Instant due) {
+    held.doubts_partners = true;
     held.repair_due = std::min(held.repair_due, due);
     steps_.insert(held.step);
     on_change();

@@ -60,13 +60,14 @@ Result<std::set<RecordVersion>> find_repeats(Store& store, const StepName& step,
 
 }  // namespace
 
-WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, UserMeter& users,
-                     std::function<IntakeLoad()> intake_load)
+WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, LateFiles& late_files,
+                     UserMeter& users, std::function<IntakeLoad()> intake_load)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
+      late_files_(late_files),
       intake_load_(std::move(intake_load)),
-      room_(node, holdings, users),
+      room_(node, holdings, users, [this] { return puts_ > 0; }),
       work_(node.loop),
       written_(node.loop) {
   node_.serve(this, &WriteBack::on_stored);
@@ -100,6 +101,14 @@ void WriteBack::take_now(const StepName& step, std::span<const HeldRef> records)
   pending.whole = pending.urgent = true;
   requeue(step, pending);
   work_.notify();
+}
+
+// A pack counts only once it is whole, so what is in it may go to other helpers too, over the same link.
+void WriteBack::drain() { drainers_share_ = std::max(holdings_.held_bytes() / 4, kSmallPackBytes); }
+
+uint64_t WriteBack::room_on_link() const {
+  if (node_.directory.ring().size() <= node_.directory.failures()) return UINT64_MAX;
+  return drainers_share_ - std::min(drainers_share_, bytes_in_packs_);
 }
 
 void WriteBack::enqueue(Pending& pending, const HeldRef& held) {
@@ -153,7 +162,7 @@ Task<> WriteBack::run_writer(Takes takes) {
     const auto next = pending_.find(earliest->second);
     Pending& pending = next->second;
     // So many would race the oldest step for room.
-    if (takes == Takes::kSmall && (store_error_ || room_.is_wary())) {
+    if ((takes == Takes::kSmall && (store_error_ || room_.is_wary())) || room_on_link() == 0) {
       co_await written_.until(Instant::max());
       continue;
     }
@@ -167,6 +176,7 @@ Task<> WriteBack::run_writer(Takes takes) {
     schedule_.set(next->first, {});
     // Others have stored its records, so no further write may come to show that there is room again.
     if (lacking_room_.erase(next->first) > 0 && !store_full()) store_error_.reset();
+    lacking_ballast_.erase(next->first);
     pending_.erase(next);
   }
 }
@@ -195,20 +205,66 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   requeue(step, pending);
   if (mine.empty()) co_return;
   if (writes_++ == 0) last_move_ = node_.loop.now();
-  if (room_.has_lately_lacked_room()) co_await release_repeats(step, mine);
-  if (std::ranges::all_of(mine, is_gone)) {
-    --writes_;
-    written_.notify();
-    co_return;
-  }
   uint64_t bytes = 0;
   for (const HeldRef& held : mine) bytes += held->size;
-  // Packs that have found the ballast whole take its room if the next step drops it just then. So of a run's
-  // steps that lack room, only the oldest is tried, and the oldest that an assembler awaits.
-  const auto oldest = lacking_room_.lower_bound({step.run, 0});
-  Result<> written = fail(Code::kNoSpace, "an earlier step waits for room in the store");
-  if (oldest == lacking_room_.end() || *oldest >= step || (awaited && !pending.behind))
-    written = co_await room_.make_for(step, bytes, store_full());
+  bytes_in_packs_ += bytes;
+  for (const HeldRef& held : mine) held->is_in_a_pack = true;
+  const Next next = co_await try_pack(step, mine, awaited, awaited && !pending.behind);
+  for (const HeldRef& held : mine) held->is_in_a_pack = false;
+  bytes_in_packs_ -= bytes;
+  --writes_;
+  written_.notify();
+  if (std::ranges::all_of(mine, is_gone)) co_return;
+  put_back(pending, mine, next == Next::kAwaitBallast);
+  pending.awaited |= awaited;
+  if (std::exchange(pending.resting, true)) co_return;
+  requeue(step, pending);
+  // A store that fails must not get more requests than there are writers. Ballast must hold up no writer.
+  if (next == Next::kAwaitBallast) co_return scope_.spawn(rest(step));
+  co_await rest(step);
+}
+
+Task<> WriteBack::rest(StepName step) {
+  co_await sleep(node_.loop, kRewritePause);
+  const auto found = pending_.find(step);
+  if (found == pending_.end()) co_return;
+  Pending& pending = found->second;
+  pending.resting = false;
+  pending.whole = pending.urgent = true;
+  pending.due = node_.loop.now();
+  requeue(step, pending);
+  work_.notify();
+}
+
+// Packs that have found the ballast whole take its room if the next step drops it just then. So of a run's
+// steps that lack room, only the oldest is tried, and the oldest that an assembler awaits. The same spares
+// the store the looks of all the steps that wait for ballast.
+Task<Result<bool>> WriteBack::find_room(StepName step, uint64_t bytes, bool is_first_awaited) {
+  const auto is_behind = [&](const std::set<StepName>& waiting) {
+    const auto oldest = waiting.lower_bound({step.run, 0});
+    return oldest != waiting.end() && *oldest < step && !is_first_awaited;
+  };
+  if (is_behind(lacking_room_)) co_return fail(Code::kNoSpace, "an earlier step waits for room in the store");
+  if (is_behind(lacking_ballast_)) co_return false;
+  const Result<bool> has_room = co_await room_.make_for(step, bytes, store_full());
+  lacking_ballast_.erase(step);
+  if (has_room == false) lacking_ballast_.insert(step);
+  co_return has_room;
+}
+
+Task<WriteBack::Next> WriteBack::try_pack(StepName step, std::vector<HeldRef> mine, bool awaited,
+                                          bool is_first_awaited) {
+  if (room_.has_lately_lacked_room()) co_await release_repeats(step, mine);
+  if (std::ranges::all_of(mine, is_gone)) co_return Next::kRetry;
+  uint64_t bytes = 0;
+  for (const HeldRef& held : mine) bytes += held->size;
+  const Result<bool> has_room = co_await find_room(step, bytes, is_first_awaited);
+  if (has_room == false) {
+    node_.count("pack_waited_for_ballast");
+    last_move_ = node_.loop.now();
+    co_return Next::kAwaitBallast;
+  }
+  Result<> written = has_room.map([](bool /*has_room*/) {});
   if (!written) node_.count("pack_put_off");
   const RunRef run = node_.directory.run(step.run);
   if ((!written || store_error_) && (!run || run->closed())) {
@@ -220,23 +276,11 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   }
   if (written && !std::ranges::all_of(mine, is_gone)) written = co_await write_pack(step, mine, awaited);
   note_outcome(step, written, awaited);
-  --writes_;
-  if (std::ranges::all_of(mine, is_gone)) co_return;
-  put_back(pending, mine);
-  pending.awaited |= awaited;
-  if (std::exchange(pending.resting, true)) co_return;
-  requeue(step, pending);
-  co_await sleep(node_.loop, kRewritePause);
-  pending.resting = false;
-  pending.whole = pending.urgent = true;
-  pending.due = node_.loop.now();
-  requeue(step, pending);
-  work_.notify();
+  co_return Next::kRetry;
 }
 
 void WriteBack::note_outcome(const StepName& step, const Result<>& written, bool awaited) {
   last_move_ = node_.loop.now();
-  written_.notify();
   const bool lacks_room = !written && written.error().code == Code::kNoSpace;
   if (!lacks_room) lacking_room_.erase(step);
   if (written) return store_error_.reset();
@@ -253,14 +297,14 @@ void WriteBack::note_outcome(const StepName& step, const Result<>& written, bool
 
 // A second holder that cannot write either leaves records to their packer again. If both tried, a store that
 // has been full would need room for both.
-void WriteBack::put_back(Pending& pending, std::span<const HeldRef> records) {
+void WriteBack::put_back(Pending& pending, std::span<const HeldRef> records, bool only_waits) {
   std::vector<HeldRef> left(records.begin(), records.end());
   left.insert(left.end(), pending.queue.begin(), pending.queue.end());
   pending.queue.clear();
   pending.bytes = pending.first_copy_bytes = 0;
   for (const HeldRef& held : left) {
     if (is_gone(held)) continue;
-    if (!node_.draining() && node_.directory.is_active(held->packer)) {
+    if (!only_waits && !node_.draining() && node_.directory.is_active(held->packer)) {
       held->role = Held::Role::kBackup;
     } else {
       enqueue(pending, held);
@@ -275,7 +319,8 @@ std::vector<HeldRef> WriteBack::next_pack(const StepName& step, Pending& pending
   uint64_t read_back_bytes = 0;
   uint64_t index_bytes = 0;
   const uint64_t most_read_back = most_read_back_bytes(blocks_in(node_, step));
-  while (!pending.queue.empty() && bytes < kMostPackBytes && read_back_bytes < most_read_back &&
+  const uint64_t most_bytes = std::min(kMostPackBytes, room_on_link());
+  while (!pending.queue.empty() && bytes < most_bytes && read_back_bytes < most_read_back &&
          index_bytes < kMostIndexBytes) {
     const HeldRef held = std::move(pending.queue.front());
     pending.queue.pop_front();
@@ -319,7 +364,7 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   uint64_t bytes = 0;
   for (const Record& record : pack.records) bytes += record.header.body_size();
   ++puts_;
-  last_put_ = node_.loop.now();
+  const std::shared_ptr<void> writing = late_files_.note_write(step);
   Result<> written = co_await node_.in_store(Lane::kBulk, put_pack, step, name, std::move(pack.records),
                                              room_.leaves_free(step.run));
   if (const RunRef run = node_.directory.run(step.run); written && (!run || run->closed()))
@@ -403,13 +448,17 @@ Task<> WriteBack::answer_flush(StepName step, std::vector<HeldRef> awaited, Call
   Instant moved = writes_ > 0 ? last_move_ : node_.loop.now();
   for (const uint64_t failures = failures_;;) {
     co_await written_.until(moved + kFlushLimit);
+    // The asker may have asked their keepers before they had them, and must not take them for lost.
+    if (std::ranges::any_of(awaited, [](const HeldRef& held) { return is_gone(held) && !held->stored; }))
+      co_return caller.refuse({Code::kUnavailable, "it has left records to other helpers"});
     const size_t done = std::erase_if(awaited, is_gone);
     if (awaited.empty()) break;
     if (std::ranges::all_of(awaited, [](const HeldRef& held) { return held->is_unreadable; }))
       co_return caller.refuse({Code::kUnavailable, "its disk does not give the records back"});
     // Second holders would only add to the queue for a store that is slow but working.
     const auto pending = pending_.find(step);
-    if (done > 0 || (pending != pending_.end() && pending->second.awaited && !pending->second.resting))
+    if (done > 0 || (pending != pending_.end() && pending->second.awaited &&
+                     (!pending->second.resting || !lacking_ballast_.empty())))
       moved = std::max(moved, last_move_);
     if (failures_ > failures || node_.loop.now() >= moved + kFlushLimit)
       co_return caller.refuse(store_error_.value_or(Error{Code::kUnavailable, "the store is slow"}));

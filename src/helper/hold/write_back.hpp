@@ -6,6 +6,7 @@
 
 #include "helper/hold/holdings.hpp"
 #include "helper/hold/hooks.hpp"
+#include "helper/hold/late_files.hpp"
 #include "helper/hold/messages.hpp"
 #include "helper/hold/pack_queue.hpp"
 #include "helper/hold/pack_rules.hpp"
@@ -15,7 +16,7 @@ namespace tp {
 
 class WriteBack {
  public:
-  WriteBack(Node& node, Holdings& holdings, Stripes& stripes, UserMeter& users,
+  WriteBack(Node& node, Holdings& holdings, Stripes& stripes, LateFiles& late_files, UserMeter& users,
             std::function<IntakeLoad()> intake_load);
 
   // Makes this helper the packer of those that are synced. They wait for more for at most `longest`.
@@ -30,11 +31,11 @@ class WriteBack {
   void release(const StepName& step, std::span<const HeldRef> records);
   // Call it when the holdings have become crowded.
   void wake() { work_.notify(); }
+  // Call it when a drain begins.
+  void drain();
   // Whether records could wait long for the store: it fails, hangs or has no room for them.
   [[nodiscard]] bool is_stuck() const;
   [[nodiscard]] bool intake_is_busy() const { return intake_load_() != IntakeLoad::kIdle; }
-  // True while a pack is on its way, whose writer may have to remove it again, unless it hangs.
-  [[nodiscard]] bool writing() const { return puts_ > 0 && node_.loop.now() <= last_put_ + kHungWrite; }
   [[nodiscard]] bool store_failing() const {
     return (store_error_ && holdings_.held_bytes() > 0) || store_full();
   }
@@ -43,9 +44,11 @@ class WriteBack {
   // What senders have chosen this helper to pack, and is in no pack yet.
   [[nodiscard]] std::map<RunId, WaitingBytes> to_pack() const;
   [[nodiscard]] const StoreRoom& room() const { return room_; }
+  [[nodiscard]] StoreRoom& room() { return room_; }
 
  private:
   using Takes = PackQueue::Takes;
+  enum class Next : uint8_t { kRetry, kAwaitBallast };  // For those of a pack's records that are left.
   // A step of which this helper has records to pack.
   struct Pending {
     std::deque<HeldRef> queue;      // In no pack yet. Some may be gone.
@@ -56,7 +59,7 @@ class WriteBack {
     bool urgent = false;   // It does not yield to intake.
     bool awaited = false;  // By an assembler.
     bool behind = false;   // The step before it is awaited.
-    bool resting = false;  // After a write that failed.
+    bool resting = false;  // After a write that failed, or that must wait for ballast.
     int writers = 0;
   };
 
@@ -66,10 +69,14 @@ class WriteBack {
   Task<> run_writer(Takes takes);
   std::vector<HeldRef> next_pack(const StepName& step, Pending& pending);
   Task<> see_to(StepName step, Pending& pending);
+  Task<Next> try_pack(StepName step, std::vector<HeldRef> mine, bool awaited, bool is_first_awaited);
+  Task<Result<bool>> find_room(StepName step, uint64_t bytes, bool is_first_awaited);
+  Task<> rest(StepName step);
+  [[nodiscard]] uint64_t room_on_link() const;
   Task<> release_repeats(StepName step, std::vector<HeldRef> mine);
   Task<Result<>> write_pack(StepName step, std::vector<HeldRef> mine, bool awaited);
   void note_outcome(const StepName& step, const Result<>& written, bool awaited);
-  void put_back(Pending& pending, std::span<const HeldRef> records);
+  void put_back(Pending& pending, std::span<const HeldRef> records, bool only_waits);
   void on_stored(const Stored& notice, const Caller& caller);
   void on_still_packing(const StillPacking& question, const Caller& caller);
   Task<> answer_flush(StepName step, std::vector<HeldRef> awaited, Caller caller);
@@ -77,18 +84,21 @@ class WriteBack {
   Node& node_;
   Holdings& holdings_;
   Stripes& stripes_;
+  LateFiles& late_files_;
   std::function<IntakeLoad()> intake_load_;
   StoreRoom room_;
   std::map<StepName, Pending> pending_;
-  PackQueue schedule_;                // Of those. Call requeue() after each change.
-  std::set<StepName> lacking_room_;   // Those of them whose last write found no space.
-  std::optional<Error> store_error_;  // Of the last write.
-  int writes_ = 0;                    // In progress.
-  int puts_ = 0;                      // Those of them that have got as far as the store.
+  PackQueue schedule_;                  // Of those. Call requeue() after each change.
+  std::set<StepName> lacking_room_;     // Those of them whose last write found no space.
+  std::set<StepName> lacking_ballast_;  // Those whose last write has waited for it.
+  std::optional<Error> store_error_;    // Of the last write.
+  int writes_ = 0;                      // In progress.
+  int puts_ = 0;                        // Those of them that have got as far as the store.
   uint64_t failures_ = 0;
   uint64_t last_name_ = 0;
-  Instant last_move_;  // When a write last ended, or began with none in progress.
-  Instant last_put_;   // When one last began.
+  Instant last_move_;                     // When a write last ended, or began with none in progress.
+  uint64_t bytes_in_packs_ = 0;           // That are being written.
+  uint64_t drainers_share_ = UINT64_MAX;  // The most of those while other helpers can take its records.
   Signal work_;
   Signal written_;
   Scope scope_;

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kSweepDelay = 30s;
 constexpr int kMostSweeps = 10;
-constexpr Duration kLongestWrite = 2s;  // That a drain waits for.
+constexpr Duration kLongestWrite = 1s;  // That a drain waits for.
 // Agreeing takes six requests, and a create one. With more, a manifest's time would only be further off.
 constexpr StepIndex kMostAgreedAhead = 7;
 constexpr int64_t kMostEarlyDateMs = 3000;

@@ -59,11 +59,7 @@ Piece Copier::piece_for(Errand errand, const Holders& partners, std::span<const 
   piece.repairs = true;
   piece.bytes_behind = kMostUsed * kPieceBytes;  // Every disk that it may use shortens the repair.
   piece.may_share_domain = errand == Errand::kRepair;
-  if (errand == Errand::kPassOn) {
-    piece.packer.reset();
-    piece.taken.clear();
-    return piece;
-  }
+  if (errand == Errand::kPassOn) piece.taken.clear();
   piece.copies = 1;
   piece.partners = partners;
   for (const Incarnation partner : partners) {

@@ -244,7 +244,7 @@ void Intake::hold(uint64_t id, Incoming& piece) {
         });
   }
   if (records.empty()) return on_synced(id, {});
-  depot_.hold(std::move(records), std::bind_front(&Intake::on_synced, this, id), piece.room);
+  depot_.hold(std::move(records), std::bind_front(&Intake::on_synced, this, id), piece.room, offer.repairs);
 }
 
 void Intake::hold_stripe(uint64_t id, Incoming& piece) {

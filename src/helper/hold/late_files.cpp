@@ -1,0 +1,96 @@
+#include "helper/hold/late_files.hpp"
+
+#include "common/store/results.hpp"
+#include "helper/hold/pack_rules.hpp"
+#include "helper/node/tidy.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kHandingPoll = 20ms;
+constexpr Duration kHandingPatience = 300ms;
+constexpr Duration kTidyingPause = 2s;
+
+Result<> tidy_step(Store& store, const StepName& step) {
+  return tidy_if_published(store, step).and_then([&](bool /*is_published*/) {
+    return tidy_if_deleted(store, step);
+  });
+}
+
+}  // namespace
+
+LateFiles::LateFiles(Node& node) : node_(node) { node_.serve(this, &LateFiles::on_tidy_after_me); }
+
+LateFiles::DutyRef LateFiles::add(const StepName& step) {
+  std::erase_if(duties_, [](const std::weak_ptr<Duty>& duty) { return duty.expired(); });
+  DutyRef duty = std::make_shared<Duty>(Duty{step, node_.loop.now()});
+  duties_.push_back(duty);
+  return duty;
+}
+
+std::shared_ptr<void> LateFiles::note_write(const StepName& step) { return add(step); }
+
+std::vector<LateFiles::DutyRef> LateFiles::duties() const {
+  std::vector<DutyRef> open;
+  for (const std::weak_ptr<Duty>& entry : duties_) {
+    if (DutyRef duty = entry.lock(); duty && !duty->is_handed_on) open.push_back(std::move(duty));
+  }
+  return open;
+}
+
+bool LateFiles::keeps_a_drainer() const {
+  return std::ranges::any_of(
+      duties(), [this](const DutyRef& duty) { return node_.loop.now() <= duty->since + kHungWrite; });
+}
+
+void LateFiles::on_tidy_after_me(const TidyAfterMe& request, const Caller& caller) {
+  if (node_.draining()) return caller.refuse({Code::kUnavailable, "the helper is draining"});
+  for (const StepName& step : request.steps) scope_.spawn(tidy(add(step)));
+  caller.reply(NoReply());
+}
+
+// Once when the writer has gone, and once more for a request that the store had taken whole by then.
+Task<> LateFiles::tidy(DutyRef duty) {
+  const Instant last = node_.loop.now() + kHungWrite;
+  for (Instant due = node_.loop.now() + kTidyingPause;;) {
+    if (!node_.draining()) co_await hurry_.until(due);
+    const bool is_last = node_.loop.now() >= last || node_.draining();
+    duty->since = node_.loop.now();
+    const Result<> tidied = co_await node_.in_store(Lane::kControl, tidy_step, duty->step);
+    if (tidied ? is_last : tidied.error().permanent()) co_return;
+    if (!tidied && node_.draining()) break;
+    due = tidied ? last : node_.loop.now() + kTidyingPause;
+  }
+  // Others may reach the store.
+  if (!node_.directory.ring().empty()) co_await sleep(node_.loop, kHungWrite);
+}
+
+void LateFiles::drain(std::function<bool()> has_nothing_else) {
+  hurry_.notify();
+  scope_.spawn(hand_on(std::move(has_nothing_else)));
+}
+
+// To one more helper than may fail, of which one answer will do.
+Task<> LateFiles::hand_on(std::function<bool()> has_nothing_else) {
+  for (uint64_t turn = static_cast<uint64_t>(node_.self.incarnation) >> 1U;;) {
+    co_await sleep(node_.loop, kHandingPoll);
+    const std::vector<const HelperEntry*>& ring = node_.directory.ring();
+    const std::vector<DutyRef> open = duties();
+    if (open.empty() || ring.empty() || !has_nothing_else()) continue;
+    TidyAfterMe request;
+    for (const DutyRef& duty : open) request.steps.insert(duty->step);
+    const Inbox<Answer<NoReply>> answers(node_.loop);
+    size_t awaited = std::min<size_t>(ring.size(), node_.directory.failures() + 1);
+    for (size_t i = 0; i < awaited; ++i)
+      node_.ask(ring[turn++ % ring.size()]->identity.address, request, kHandingPatience, answers);
+    bool is_taken = false;
+    for (; awaited > 0 && !is_taken; --awaited) {
+      const Answer<NoReply> answer = co_await answers;
+      is_taken = answer.result.has_value();
+    }
+    for (const DutyRef& duty : open) duty->is_handed_on = is_taken;
+    if (is_taken) node_.count("tidying_handed_on");
+  }
+}
+
+}  // namespace tp
