@@ -8,6 +8,7 @@ import pytest
 import tidepool
 from support.bucket import serve_bucket
 from support.layout import RunPaths, RunPattern, matches
+from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
 
 
@@ -42,6 +43,13 @@ class Turns:
         self.answered.append(turn)
 
 
+def await_quiet(bucket):
+    """Members record the earlier runs' links for a while, which is no part of the next opening."""
+    last = [time.monotonic()]
+    bucket.before_answer = lambda _method, key: ".ledgers" in key and last.append(time.monotonic())
+    wait_until(lambda: time.monotonic() > last[-1] + 1, what="the earlier runs' links")
+
+
 @pytest.mark.parametrize("earlier_runs", [0, 5, 20])
 def test_a_new_run_opens_in_15_requests_in_turn(monkeypatch, make_pool, earlier_runs):
     fields = {"u": tidepool.Field((1,), "int8", 1)}
@@ -50,6 +58,7 @@ def test_a_new_run_opens_in_15_requests_in_turn(monkeypatch, make_pool, earlier_
         with tidepool.connect(str(pool.file), open_timeout=120) as client:
             for run in range(earlier_runs):
                 client.open("jet", run=str(run), fields=fields)
+            await_quiet(bucket)
             bucket.before_answer = turns = Turns(RunPattern(name="jet", run="new").link(1))
             client.open("jet", run="new", fields=fields)
             assert turns.opened.wait(30)

@@ -88,13 +88,22 @@ Result<> LateStore::remember() {
       });
 }
 
-Result<Buffer> LateStore::read(const std::string& key, uint64_t offset, uint64_t size) {
-  if (const Result<Store*> checked = target()) return (*checked)->read(key, offset, size);
-  return open_store(pool_.store, StoreAge::kMustExist).and_then([&](const std::unique_ptr<Store>& store) {
+Result<std::unique_ptr<Store>> LateStore::open_to_read() const {
+  return open_store(pool_.store, StoreAge::kMustExist).and_then([&](std::unique_ptr<Store> store) {
     return check_folders_store(folder_, pool_.store, *store)
         .and_then([&] { return check_count(folder_, pool_, *store); })
-        .and_then([&] { return store->read(key, offset, size); });
+        .map([&] { return std::move(store); });
   });
+}
+
+Result<Buffer> LateStore::read(const std::string& key, uint64_t offset, uint64_t size) {
+  if (const Result<Store*> checked = target()) return (*checked)->read(key, offset, size);
+  return open_to_read().and_then([&](const auto& store) { return store->read(key, offset, size); });
+}
+
+Result<std::vector<StoreEntry>> LateStore::list(const std::string& folder) {
+  if (const Result<Store*> checked = target()) return (*checked)->list(folder);
+  return open_to_read().and_then([&](const auto& store) { return store->list(folder); });
 }
 
 Result<> LateStore::put(const std::string& key, const Buffers& contents) {

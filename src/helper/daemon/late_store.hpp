@@ -26,14 +26,16 @@ class LateStore final : public ForwardingStore {
   [[nodiscard]] std::optional<TokenIds> revoked() const;
   // Ties the helper's folder to this store, which must have been opened.
   [[nodiscard]] Result<> remember();
-  // This one call also works in a store that takes no write, and so cannot be checked.
+  // These two calls also work in a store that takes no write, and so cannot be checked.
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override;
   Result<> put(const std::string& key, const Buffers& contents) override;
   Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override;
   Result<bool> create_agreed(const std::string& key, const Buffers& contents) override;
 
  private:
   void keep_trying(const std::stop_token& stop);
+  [[nodiscard]] Result<std::unique_ptr<Store>> open_to_read() const;
   void keep_counting(const std::stop_token& stop, Store& store);
   [[nodiscard]] Result<Store*> target() const override;
 
