@@ -49,6 +49,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Leads on links and repair](leads-links-and-repair.md)
 - [Commits in the full crowd: asking holders, and hedging](commits-in-doubt-in-the-full-crowd.md). **Partly superseded** by [late-holders](late-holders.md): asking beside the vote.
 - [A block whose holders are late for its commit is placed again](late-holders.md)
+- [In a slow pool, senders keep their place](overload-of-a-pool.md)
 - [The cost of waiting](cost-of-waiting.md). **Superseded** by [send-path](send-path.md).
 - [Full links](full-links.md). **Superseded** by [send-path](send-path.md).
 - [Spreading a burst](spread-bursts.md). **Superseded** by [send-path](send-path.md).

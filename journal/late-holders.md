@@ -7,7 +7,7 @@ A block with parity whose one holder has gone needs the word of the parity's hol
 
 1. If no holder has answered 0.15 s after the vote, or as long again as the vote took, the helper says that the vote is decided and the holders are late.
 2. The rank gives them up to 0.5 s more if that leaves it a second. Then it places the block on other helpers, as copies, ahead of the backlog. Their receipts are younger than the vote, so they are all that SAVED lacks.
-3. Meanwhile it asks the old holders again, with no vote and no early end. That wins where they are only slow, or the block is large.
+3. Meanwhile it asks the old holders again, with no vote and no early end. That wins where they are only slow, or the block is large. A SAVED from a helper that lost the first race counts too.
 
 The vote still names the old holders. The new ones write the block to the store like any other, and an assembler that misses a block asks every helper.
 Nothing here depends on how blocks are grouped into pieces.
@@ -33,5 +33,5 @@ Placing at once made the simulated bursts about half a second longer, since soun
 
 ## What is left
 
-In the seeds that still ended in doubt, repair overfilled the links. They dropped the commit's messages, and each loss cost 0.2 to 0.4 s. A retry's commit now waits for the next attempt from 0.15 s on, which helps those seeds but bounds nothing.
+In the seeds that still ended in doubt, repair overfilled the links. They dropped the commit's messages, and each loss cost 0.2 to 0.4 s. A commit now waits for the next attempt from 0.15 s on, which helps those seeds but bounds nothing.
 The cure is a repair that leaves the links room.

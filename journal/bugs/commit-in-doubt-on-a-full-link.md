@@ -42,7 +42,7 @@ After f + 1 such helpers the queue is the sender's own. Parts then grow by 256 b
 | The start always runs to its end | A helper with 74 ms of delay made it last 0.7 s, and seed 24 of `--hog` failed | A quick ping ends it |
 
 **Tests.** Before, 13 of 34 `--jam` seeds failed, and the worst stall was 27.7 s. Afterwards it was about 21 s, and none of 48 failed, but 1 of 20 once they were drawn anew.
-`simulation.slow_start` allows three of 20, and has the bound on the stall that `--wide` has. `SlowStart` has the rules.
+`simulation.slow_start` allows no doubt in its 20 seeds, and has the bound on the stall that `--wide` has. `SlowStart` has the rules.
 
 **Cost.** A private uplink's block of over 8 KiB takes up to four round trips more after a pause. A standing queue of 100 ms from other traffic now slows it a lot.
 
@@ -55,3 +55,6 @@ After f + 1 such helpers the queue is the sender's own. Parts then grow by 256 b
 
 In the second row the parts of 4 KiB alone are three times the link's queue. Beginning with 1 KiB changed neither row, so that is not the whole cause. Blocks of up to 8 KiB still go at once.
 Later changes left 2 of 12 in that row. With twice the ranks it is `--dense-jam`, which `simulation.jam` expects to fail. In the one `--jam` seed that was traced, 475 fetches of the view began within 50 ms of the drain, just as the commit left. Spreading those is the next thing to try.
+
+**Senders that had met the queue filled it again.** When it emptied they all found the link free at once, and their parts grew fourfold together. Those now grow twofold. Seeds of `--jam` in doubt went from 2 of 48 to 1 of 100, which is too few to be sure of.
+Twofold growth for all gave none of 100, but costs every first block two more round trips. `--dense-jam` still has 3 to 12 doubts in a seed.

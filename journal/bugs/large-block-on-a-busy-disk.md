@@ -1,6 +1,6 @@
 # A cut-off helper added 4.2 s to a large block on a busy disk
 
-This is not fixed.
+This is fixed in part.
 
 **Found** by a plain run of the tests. In `test_large_blocks.py`, one cut-off helper added 4.2 s to a block of 128 MiB, and another run waited 2.9 s. Three other tests were using the same disk.
 
@@ -19,5 +19,10 @@ Helpers begin to repair the record before it is saved. And the other run's small
 
 **The test** compared a block with the fault and an earlier one without it, while other tests changed the disk's load between the two. The promise is for the same load, so the test now has the machine to itself. Its limits are the same.
 `SlowBlock.ExpectedFailureAPauseAddsUnderTwoSecondsIfTheLinkNeedsThree` shows the open bug.
+
+**A silent helper no longer costs a sync to notice.** The wait for a receipt grows with what other disks take, so on a slow disk a pause or a cut cost one sync before the hedge began, and the hedge another.
+A sender now pings the holder of a piece of over 16 MiB while it waits. It hedges after 0.5 s without an answer, or 0.15 s if the machine acknowledges nothing. `SlowSync` has that with syncs of 3 s.
+
+A fault late in the sync, or a hung disk, still costs a whole sync, and small blocks still wait behind a large one in the journal. Both end only when a large block travels as small pieces that are placed one by one.
 
 **It can still fail** on a disk that needs well over a second for 128 MiB. In 18 cases on two cores of a busy machine, the block took 0.5 to 1.0 s without the fault, and the fault added 0.1 to 1.0 s, and once 1.6 s.

@@ -17,4 +17,4 @@ An answer needs several turns of a rank's loop, and each waits for the turns of 
 
 The simulated ranks do not [take turns](starved-ranks-answered-late.md#ranks-take-turns) as real ones do, and the turns' lengths were chosen, not measured.
 
-**Test.** `simulation.starved_ranks` is expected to fail. With turns of 2 ms for 8 s, each of 30 seeds had an answer after 4.0 s. Once the CPU is back, every block must be saved within 10 s.
+**Test.** `simulation.starved_ranks` is expected to fail. With turns of 2 ms for 8 s, the slowest answer takes 3.2 to 4.0 s. It must stay under 4.4 s, no send may end in doubt, and once the CPU is back every block must be saved within 10 s.

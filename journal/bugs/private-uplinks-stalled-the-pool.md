@@ -1,6 +1,6 @@
 # 80,000 private uplinks stalled the pool
 
-This is not fixed.
+This is fixed in part, and that load has not been run again.
 
 **Found** in the project's own [runs at scale](../../docs/scale.md): a stall of 52 s, with 32,637 sends in doubt. [Three causes](commits-queued-behind-the-crowd.md) were mended since, but that load was not run again.
 
@@ -13,7 +13,6 @@ This is not fixed.
 | 2 ms | Private | None is saved |
 | 2 ms | Shared | All are saved |
 
-So the pool does not slow down in step with its CPU: it [collapses](starved-pool-collapses.md). We suppose that it spends its turns on attempts that their ranks have given up.
-The simulated network gives votes no precedence, so a real pool may bear more.
+So the pool did not slow down in step with its CPU: it [collapsed](starved-pool-collapses.md). It spent its turns on [what senders sent because they waited](../overload-of-a-pool.md).
 
-**Test.** `simulation.starved_pool` is the third row, and is expected to fail, as each of 12 seeds did. Once the CPU is back, every block must be saved within 30 s.
+**Test.** `simulation.starved_pool` is the third row. Every block must now be saved in those 20 s, with no late answer, and at most ten in doubt.

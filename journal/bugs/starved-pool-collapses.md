@@ -7,6 +7,6 @@ not recovered after nine minutes. Nobody knew whether such a pool recovers when 
 silent by then. With four cores again, all were active within 6 s and used as little CPU as before. All 768 blocks were saved, with no
 IN_DOUBT, and the slowest answer took 1.7 s.
 
-**Not fixed.** While it is starved the pool saves next to nothing.
+**Fixed in part.** While it was starved the pool saved next to nothing, because [waiting senders kept sending](../overload-of-a-pool.md). It now gets on, at about half of its peak. The 500 helpers were not tried again.
 
 **Test.** `test_a_pool_that_was_starved_of_cpu_recovers` checks the recovery with 24 helpers.

@@ -78,4 +78,5 @@ They run at idle priority, so we suppose that one lost the core while it held a 
 
 **Tests.** `TakingTurns` has the order and the paused ranks.
 
-**Still open.** The test of 1,200 ranks was held to 2 s after nine such runs. In the next, beside three other tests in CI, an answer took 8.0 s, for no known cause. It has its ceilings of 20 s and 600 doubts again.
+**Still open.** The test of 1,200 ranks was held to 2 s after nine such runs. In the next, beside three other tests in CI, an answer took 8.0 s, for no known cause.
+Five later runs took 1.1 to 1.3 s, two of them beside one and four processes that spun on the ranks' core. So competition for the core is not the cause, and the test holds them to 2 s and no doubt again.

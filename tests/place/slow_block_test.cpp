@@ -67,5 +67,66 @@ TEST_F(SlowBlock, ExpectedFailureCopiesThatAreAllEquallySlowAreSentOnce) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(offers.size(), 2), "offers.size()");
 }
 
+// Disks that need 3 s for a block, as the sender knows from earlier ones.
+class SlowSync : public test::ScriptedPool {
+ protected:
+  static constexpr uint64_t kBytes = 2 * kLongSyncBytes;
+  static constexpr Duration kSync = 3s;
+
+  SlowSync() {
+    start_domains(3);
+    for (const ViewEntry& helper : routes.view().helpers) {
+      for (const auto wait : {Routes::Wait::kBytes, Routes::Wait::kReceipt, Routes::Wait::kLongReceipt})
+        routes.note_wait(wait, helper.address, kSync / 3,
+                         loop.now());  // For each kLongSyncBytes, and once more.
+    }
+  }
+
+  Duration time_to_place(bool first_is_paused) {
+    const Instant began = loop.now();
+    offers.clear();
+    arrivals_.clear();
+    first_is_paused_ = first_is_paused;
+    bool is_placed = false;
+    const Piece piece{
+        .run = {{"jet", "0"}, 8}, .keys = {{}}, .records = {kBytes}, .bytes = {bytes_}, .since = began};
+    const Placer::Ticket ticket =
+        placer.place(piece, [&](const PieceReceipts& /*receipts*/) { is_placed = true; });
+    for (; !is_placed && loop.now() < began + kLongestRest; loop.run_for(1ms)) {
+      for (size_t i = 0; i < offers.size(); ++i) serve(i);
+    }
+    EXPECT_TRUE(is_placed);
+    return loop.now() - began;
+  }
+
+ private:
+  void serve(size_t number) {
+    const Offer& offer = offers[number];
+    const Duration age = loop.now() - arrivals_.try_emplace(number, loop.now()).first->second;
+    if (age < 300ms) offer.caller.report_progress(kBytes);  // Of that, what has been sent counts.
+    if (age != kSync || (first_is_paused_ && number == 0)) return;
+    const auto domain = static_cast<uint32_t>(std::stoi(offer.to));
+    offer.caller.reply(PieceAnswer{2, 0, {PerBlock<Receipts>::of(Receipts{{.disk = domain}})}, domain});
+  }
+
+  void on_frame(const Address& to, const Frame& frame, const Caller& caller) override {
+    if (frame.type == Ping::kType && !(first_is_paused_ && to == offers.front().to))
+      loop.post([caller] { caller.reply(NoReply{}); });
+  }
+
+  Buffer bytes_{std::string(kBytes, 'x')};
+  std::map<size_t, Instant> arrivals_;
+  bool first_is_paused_ = false;
+};
+
+TEST_F(SlowSync, SoundHelpersGetTheBlockOnce) {
+  time_to_place(false);
+  EXPECT_EQ(offers.size(), 2);
+}
+
+TEST_F(SlowSync, APauseAsTheSyncBeginsAddsUnderASecond) {
+  EXPECT_LT(to_ms(time_to_place(true) - kSync), 1000);
+}
+
 }  // namespace
 }  // namespace tp

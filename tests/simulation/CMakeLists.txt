@@ -35,7 +35,7 @@ foreach(plot idle restored hung-domain full-store swings lost-stripe slow-domain
   set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT ${hang_s})
 endforeach()
 if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
-  foreach(plot burst long-queue shrink hog lost-uplink wide wide-private lost-domain)
+  foreach(plot burst long-queue shrink hog lost-uplink wide wide-private lost-domain starved-pool)
     string(REPLACE - _ name simulation.${plot})
     add_test(NAME ${name} COMMAND simulate --seeds 12 --jobs ${jobs} --${plot})
     set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT ${hang_s})
@@ -45,18 +45,17 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
     add_test(NAME simulation.wide_private_${seed} COMMAND simulate --first ${seed} --wide-private)
     set_tests_properties(simulation.wide_${seed} simulation.wide_private_${seed} PROPERTIES LABELS unit TIMEOUT ${hang_s})
   endforeach()
-  # An open bug: one of the seeds must fail by that check, and none by another.
-  function(expect_failure name check)
+  # An open bug: at least one of the seeds must fail by that check, at most so many, and none by another.
+  function(expect_failure name check most)
     add_test(NAME simulation.${name} COMMAND sh -c
-      "test \"$(\"$0\" \"$@\" | grep -o 'FAILED [a-z_]*' | sort -u)\" = 'FAILED ${check}'"
-      $<TARGET_FILE:simulate> --jobs ${jobs} ${ARGN})
+      "\"$0\" \"$@\" | awk '1 { print } /FAILED/ { n += $4 == \"${check}:\" ? 1 : 1000 } / seeds from / { ran = 1 } END { exit !ran || n < 1 || n > ${most} }'"
+      $<TARGET_FILE:simulate> --jobs ${jobs} --most-failures 1000 ${ARGN})
     set_tests_properties(simulation.${name} PROPERTIES LABELS unit TIMEOUT ${hang_s})
   endfunction()
-  expect_failure(jam one_fault_leaves_no_doubt --seeds 3 --dense-jam)
-  expect_failure(long_tail fault_adds_under_two_seconds --seeds 20 --most-failures 1 --long-tail)
-  expect_failure(full_link fault_adds_under_two_seconds --seeds 400 --most-failures 1 --full-link)
-  expect_failure(starved_ranks send_is_answered_in_two_seconds --seeds 2 --starved-ranks)
-  expect_failure(starved_pool starved_pool_gets_on --seeds 2 --starved-pool)
+  expect_failure(jam one_fault_leaves_no_doubt 3 --seeds 3 --dense-jam)
+  expect_failure(long_tail fault_adds_under_two_seconds 9 --seeds 10 --long-tail)
+  expect_failure(full_link fault_adds_under_two_seconds 20 --seeds 200 --full-link)
+  expect_failure(starved_ranks send_is_answered_in_two_seconds 2 --seeds 2 --starved-ranks)
   # Without the slow start of private uplinks, one seed in three would end in doubt.
   add_test(NAME simulation.slow_start COMMAND simulate --seeds 20 --jobs ${jobs} --jam)
   set_tests_properties(simulation.slow_start PROPERTIES LABELS unit TIMEOUT ${hang_s})

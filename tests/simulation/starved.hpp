@@ -1,4 +1,4 @@
-// Plots in which computing takes time. Both show open bugs.
+// Plots in which computing takes time. The first shows an open bug.
 #pragma once
 
 #include "scene.hpp"

@@ -18,7 +18,8 @@ Flight::Flight(const Buffers& bytes, Instant now, bool asks_first)
   parts_.emplace_back(size_, now);
 }
 
-void Flight::start_slowly(uint64_t bytes, Duration distance) {
+void Flight::start_slowly(uint64_t bytes, Duration distance, bool has_met_a_queue) {
+  has_met_a_queue_ = has_met_a_queue;
   gentle_bytes_ = bytes;
   distance_ = distance;
   is_starting_ = true;
@@ -84,7 +85,7 @@ std::optional<Flight::Delivery> Flight::note_arrived(uint64_t bytes, Instant now
     on_its_way_ = now - *granted_;
   }
   if (is_starting_ && delivery) {
-    *gentle_bytes_ *= delivery->latency < distance_ + kQueueSlack / 2 ? 4 : 2;
+    *gentle_bytes_ *= !has_met_a_queue_ && delivery->latency < distance_ + kQueueSlack / 2 ? 4 : 2;
     // Had a part waited so long on the link, the copy would have ended. A busy process needs few messages.
     if (*gentle_bytes_ >= kChunkBytes || delivery->latency > distance_ + kLongQueue + kQueueSlack)
       end_start();

@@ -18,8 +18,9 @@ class Flight {
   Flight(const Buffers& bytes, Instant now, bool asks_first = false);
   // With either of these two it has one small part on the wire at a time. A round trip takes `distance` with
   // no queue. The first is for a sender that may have hundreds like it on its link: parts grow quickly to a
-  // chunk.
-  void start_slowly(uint64_t bytes, Duration distance);
+  // chunk. They grow half as fast after a queue, since all its senders find the link empty at the same
+  // moment.
+  void start_slowly(uint64_t bytes, Duration distance, bool has_met_a_queue = false);
   void end_start();
   // For a sender whose own link is full: parts grow slowly while a queue forms.
   void go_gently(Duration distance = 0ms);
@@ -78,6 +79,7 @@ class Flight {
   bool goes_with_offer_;
   std::optional<uint64_t> gentle_bytes_;
   bool is_starting_ = false;
+  bool has_met_a_queue_ = false;
   bool last_part_queued_ = false;
   Duration distance_{0};
   uint64_t sent_ = 0;

@@ -203,7 +203,7 @@ Flight Placer::flight_for(const Job& job) {
   if (own_link_is_full) {
     flight.go_gently(rpc_.round_trip());
   } else if (starts_slowly) {
-    flight.start_slowly(first_part, rpc_.round_trip());
+    flight.start_slowly(first_part, rpc_.round_trip(), !job.unreached.empty());
   }
   return flight;
 }

@@ -114,6 +114,7 @@ class Placer {
     size_t copies = 0;  // That it needs.
     size_t in_flight = 0;
     bool counted = false;
+    bool has_asked_a_witness = false;
     bool has_no_place = false;  // In its stripe.
     uint32_t refusals = 0;      // By helpers that answer, other than "not now".
     uint32_t hedges = 0;
@@ -121,6 +122,7 @@ class Placer {
     uint32_t failures = 0;
     std::vector<Instant> refusals_end;  // Since it last waited.
     Instant began;
+    Duration quickest_copy = Duration::max();  // From its offer to its receipt.
     Instant not_before;
     std::string trouble;
 
@@ -142,7 +144,8 @@ class Placer {
     bool is_hedged = false;    // It may still win, but is not counted on.
     bool excused = false;      // Once, for this process's own lateness.
     Instant next_ping;
-    uint32_t quick_pings = 0;  // In a row, of other helpers, while it was held back.
+    uint32_t quick_pings = 0;               // In a row, of other helpers, while it was held back.
+    std::optional<Instant> asked_for_life;  // Its own helper, which has yet to answer.
 
     [[nodiscard]] bool is_held_back_in_vain() const { return quick_pings >= 2; }
   };
@@ -176,10 +179,14 @@ class Placer {
   // In placer_hedging.cpp.
   void note_own_delay(Copy& copy);
   void note_speed(Copy& copy);
+  [[nodiscard]] bool pool_is_slow(const Job& job) const;
+  void ask_a_witness(Job& job);
   [[nodiscard]] Duration late_after(const Copy& copy) const;
   [[nodiscard]] bool meets_a_queue(const Copy& copy, Instant now) const;
   [[nodiscard]] bool is_late(const Copy& copy, Instant now) const;
   void ping_another(uint64_t number, Copy& copy);
+  void ask_for_life(uint64_t number, Copy& copy);
+  [[nodiscard]] bool is_lifeless(const Copy& copy, Instant now) const;
   void watch(uint64_t number, Copy& copy);
   void check(uint64_t number);
   void hedge(Copies::iterator found, Instant now);

@@ -85,6 +85,8 @@ void Placer::take_receipts(Copies::iterator copy, const PieceAnswer& answer) {
   if (const auto delivery = copy->second.flight.note_arrived(job.size, now))
     window_.note_delivered(now, delivery->bytes, delivery->latency);
   note_speed(copy->second);
+  job.quickest_copy =
+      std::min(job.quickest_copy, copy->second.was_held_up ? 0ms : copy->second.flight.age(now));
   routes_.note_well(copy->second.to);
   job.holders.push_back(*std::ranges::find(job.taken(), copy->second.to, &ViewEntry::address));
   end_copy(copy, true);

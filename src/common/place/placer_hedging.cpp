@@ -22,6 +22,31 @@ void Placer::note_speed(Copy& copy) {
   }
 }
 
+// A sound helper has had one of its offers delivered, and no helper has said a word since. A hedge
+// would only give up the piece's place in one queue for the end of another, and lengthen both.
+bool Placer::pool_is_slow(const Job& job) const {
+  if (heard_ >= job.began || job.in_flight <= routes_.failures()) return false;
+  std::vector<Address> reached;
+  for (const auto& [number, copy] : copies_) {
+    if (&copy.job == &job && !rpc_.is_stuck(copy.control, kQueueSlack)) reached.push_back(copy.to);
+  }
+  return routes_.has_a_sound_one(reached);
+}
+
+// More helpers may have failed than the pool bears, and a further one that answers at once shows that.
+void Placer::ask_a_witness(Job& job) {
+  const Instant now = loop_.now();
+  if (now - job.began < kLeastLate || job.has_asked_a_witness || !pool_is_slow(job)) return;
+  std::vector<Address> asked;
+  std::ranges::transform(job.taken(), std::back_inserter(asked), &ViewEntry::address);
+  const Address witness = routes_.for_call(job.piece.run, 0, asked, now);
+  job.has_asked_a_witness = true;
+  if (witness.empty()) return;
+  rpc_.call(peers_.link(witness), Ping{}, {kMostLate}, [this, now](const Result<NoReply>& /*answer*/) {
+    if (loop_.now() - now < kLeastLate) heard_ = loop_.now();
+  });
+}
+
 // A piece that has been late more often than helpers may fail gets twice as long each time, so it gets
 // through however slow the link. But a helper that has not said a word gets that only if no other has.
 Duration Placer::late_after(const Copy& copy) const {
@@ -30,6 +55,11 @@ Duration Placer::late_after(const Copy& copy) const {
   const bool is_on_its_way = !copy.flight.goes_with_offer() && !copy.flight.has_arrived();
   Duration limit =
       routes_.late_after(is_on_its_way ? Routes::Wait::kArrival : Routes::Wait::kBytes, copy.to, loop_.now());
+  if (pool_is_slow(job)) return kLongestSilence;
+  // If the holders so far were slow by a fault, this helper is sound, and waiting for it costs nothing.
+  if (job.size <= kChunkBytes && !job.piece.first_copy && job.holders.size() >= routes_.failures() &&
+      job.quickest_copy > kMostLate)
+    limit = std::max(limit, late_in_an_overload(job.quickest_copy));
   if (job.hedges == 0 && !job.piece.raw.empty() && copy.flight.goes_with_offer() &&
       routes_.has_quick_link(loop_.now())) {
     // Only the kernel can tell that a piece which went with its offer is still on its way.
@@ -51,7 +81,7 @@ bool Placer::meets_a_queue(const Copy& copy, Instant now) const {
 }
 
 bool Placer::is_late(const Copy& copy, Instant now) const {
-  if (meets_a_queue(copy, now) || copy.is_held_back_in_vain()) return true;
+  if (meets_a_queue(copy, now) || copy.is_held_back_in_vain() || is_lifeless(copy, now)) return true;
   const Duration limit = late_after(copy);
   const Duration usual = routes_.usual_time(copy.job.size, copy.to, now);
   const Duration usual_receipt = routes_.usual_wait(Routes::Wait::kReceipt, copy.to, now);
@@ -79,6 +109,23 @@ void Placer::ping_another(uint64_t number, Copy& copy) {
   });
 }
 
+// A large piece may take seconds to sync, and only a hung disk need cost as long to notice.
+void Placer::ask_for_life(uint64_t number, Copy& copy) {
+  if (copy.job.size <= kLongSyncBytes || !copy.flight.has_arrived() || copy.asked_for_life) return;
+  copy.asked_for_life = loop_.now();
+  rpc_.call(copy.control, Ping{}, {kMemory}, [this, number](const Result<NoReply>& answer) {
+    const auto found = copies_.find(number);
+    if (answer && found != copies_.end()) found->second.asked_for_life.reset();
+  });
+}
+
+// A helper checks a record in one turn of its loop, but its machine acknowledges packets meanwhile.
+bool Placer::is_lifeless(const Copy& copy, Instant now) const {
+  if (!copy.asked_for_life || copy.job.hedges > routes_.failures()) return false;
+  const Duration silence = now - *copy.asked_for_life;
+  return silence >= kMostLate || (silence >= kLeastLate && rpc_.is_stuck(copy.control, kLeastLate));
+}
+
 void Placer::watch(uint64_t number, Copy& copy) {
   // Others' receipts only put it off, and check() looks at them.
   copy.check_at =
@@ -100,6 +147,8 @@ void Placer::check(uint64_t number) {
     return pump();
   }
   ping_another(number, copy);
+  ask_for_life(number, copy);
+  ask_a_witness(copy.job);
   // A process that has itself been held up may not even have sent what it waits for.
   if (!is_late(copy, now) || (now - copy.check_at > kQueueSlack / 2 && !std::exchange(copy.excused, true)))
     return watch(number, copy);

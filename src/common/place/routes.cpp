@@ -31,6 +31,10 @@ std::vector<uint32_t> rank_helpers(const View& view, const RunId& run) {
 
 size_t set_size(size_t blocks) { return std::max(kLeastSet, blocks / kBlocksForAHelper); }
 
+Duration late_in_an_overload(Duration usual) {
+  return std::min(kLateFactor * usual, usual + std::max(kIdleTime, usual));
+}
+
 std::vector<Address> Routes::adopt(View view) {
   std::map<std::string_view, uint32_t> lives;
   for (const ViewEntry& helper : view_.helpers) lives[helper.address] = helper.life;
@@ -145,6 +149,16 @@ std::vector<ViewEntry> Routes::entries_of(const Holders& holders) const {
   return entries;
 }
 
+bool Routes::has_a_sound_one(const std::vector<Address>& helpers) const {
+  if (helpers.size() <= failures()) return false;
+  std::set<uint32_t> fates;
+  for (uint32_t i = 0; i < view_.helpers.size(); ++i) {
+    if (std::ranges::count(helpers, view_.helpers[i].address) > 0)
+      fates.insert(keeps_apart() ? view_.helpers[i].domain : i);
+  }
+  return fates.size() > failures();
+}
+
 bool Routes::has_too_few_well(Instant now) const {
   const auto is_well = [&](const ViewEntry& helper) { return !is_resting(helper.address, now); };
   return std::cmp_less_equal(std::ranges::count_if(view_.helpers, is_well), failures());
@@ -224,8 +238,7 @@ Duration Routes::late_after(Wait kind, const Address& helper, Instant now) const
   // More that are slow than may be faulty mean an overload, to which hedging would only add.
   const bool is_copy = kind == Wait::kBytes || kind == Wait::kArrival;
   if (!is_copy || !is_alike || others->fresh < 2 * failures()) return limit;
-  const Duration usual_wait = from_seconds(others->seconds);
-  return std::clamp(kLateFactor * usual_wait, limit, usual_wait + kIdleTime);
+  return std::max(limit, late_in_an_overload(from_seconds(others->seconds)));
 }
 
 // Each figure comes from more helpers than may be faulty, and the quickest of them sets it.

@@ -19,6 +19,8 @@ struct RunShape {
 // A run's set: the helpers that rank highest for it, spread over the failure domains. The rest follow it.
 std::vector<uint32_t> rank_helpers(const View& view, const RunId& run);
 size_t set_size(size_t blocks);
+// When a helper is late, if sound ones take so long.
+Duration late_in_an_overload(Duration usual);
 
 class Routes {
  public:
@@ -59,7 +61,10 @@ class Routes {
     return std::ranges::count(view_.helpers, helper, &ViewEntry::address) > 0;
   }
   [[nodiscard]] std::vector<ViewEntry> entries_of(const Holders& holders) const;  // Those that are in view.
-  [[nodiscard]] bool has_too_few_well(Instant now) const;                         // For a block's copies.
+  // True if these helpers of the view cannot all be faulty. A domain counts as one where the pool bears its
+  // loss.
+  [[nodiscard]] bool has_a_sound_one(const std::vector<Address>& helpers) const;
+  [[nodiscard]] bool has_too_few_well(Instant now) const;  // For a block's copies.
   // How many records a stripe should have: it leaves a domain that is well for each parity, and one to hedge
   // to.
   [[nodiscard]] size_t stripe_width(Instant now) const;

@@ -104,19 +104,20 @@ Task<Decisions> CommitDesk::propose(RunRef run, const StepName& step, const std:
 }
 
 // Commits share the members' queues with prepares, and follow at their pace. So a crowd waits here, where
-// that costs it only a BUSY.
+// that costs it only a BUSY. A turn has its full time, or a long queue would let in only those that must
+// fail.
 Task<Decisions> CommitDesk::prepare_in_turn(RunRef run, const StepName& step,
                                             const std::vector<Proposal>& proposals) {
-  const Instant deadline = node_.loop.now() + kAnswerBy - kQueueSlack;
+  const Instant given_up = node_.loop.now() + kLongestPrepare - kAnswerBy;
   const auto gate = gates_.try_emplace(step.run, node_.loop, kPreparesAtOnce).first;
   ++gate->second.users;
   const std::shared_ptr<void> leave(nullptr, [this, gate](void* /*nothing*/) {
     if (--gate->second.users == 0) gates_.erase(gate);
   });
   const Semaphore::Permit permit = co_await gate->second.take();
-  if (node_.loop.now() >= deadline)
+  if (node_.loop.now() >= given_up)
     co_return Decisions(proposals.size(), fail(Code::kTimeout, "the run's ledger is busy with other blocks"));
-  co_return co_await propose(run, step, proposals, deadline);
+  co_return co_await propose(run, step, proposals, node_.loop.now() + kAnswerBy - kQueueSlack);
 }
 
 Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks& request, RunRef run) {

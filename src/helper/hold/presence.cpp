@@ -60,6 +60,11 @@ void Presence::ask(Incarnation incarnation, Instant since) {
   scope_.spawn(question(incarnation, node_.peers.link(helper->identity.address), asked));
 }
 
+bool Presence::has_had_parity(Incarnation helper) const {
+  const auto found = sightings_.find(helper);
+  return found != sightings_.end() && found->second.answer && found->second.answer->has_parity;
+}
+
 bool Presence::is_overdue(Incarnation helper) const {
   const auto found = sightings_.find(helper);
   if (found == sightings_.end()) return node_.directory.helper(helper) == nullptr;

@@ -22,6 +22,7 @@ class Presence {
   // Gets such an answer on its way, unless it is there. A helper has only a few questions at a time, whose
   // answers serve all who wait, so call it again at each news.
   void ask(Incarnation helper, Instant since);
+  [[nodiscard]] bool has_had_parity(Incarnation helper) const;  // By its last answer.
   // True if its last question has failed, or one is late.
   [[nodiscard]] bool is_overdue(Incarnation helper) const;
   // True only if this helper has seen it leave.

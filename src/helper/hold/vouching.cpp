@@ -54,7 +54,8 @@ class Confirmation {
       const bool first_is_overdue = presence_.is_overdue(holders.front());
       for (const Incarnation holder : holders) {
         presence_.ask(holder, began_);
-        if (holder == holders.front() || being_asked_.contains(holder)) continue;
+        if (holder == holders.front() || !presence_.has_had_parity(holder) || being_asked_.contains(holder))
+          continue;
         if (answer_of(holder) ? first_holders_are_late : first_is_overdue && !presence_.is_overdue(holder))
           of_parity[holder].push_back(i);
       }

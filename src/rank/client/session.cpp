@@ -33,8 +33,7 @@ bool ends_the_send(const Error& error) { return error.permanent() || error.code 
 // that has had BUSY before waits in a long queue, and one more costs it nothing.
 bool is_too_late(const Staged& staged, Duration spent, bool is_retry) {
   const Duration past_a_fault = kMostLate + 2 * kLateFactor * staged.prepare_ms * 1ms;
-  return staged.binding &&
-         (is_retry ? spent > kLeastLate : spent > kMostLate && spent + past_a_fault > kAnswerBy);
+  return staged.binding && spent > kLeastLate && (is_retry || spent + past_a_fault > kAnswerBy);
 }
 
 }  // namespace

@@ -15,12 +15,13 @@ class Batches {
 
   Batches(Loop& loop, PoolCalls& calls) : loop_(loop), calls_(calls) {}
 
-  // One try, of up to kMemory once its batch has left. Blocks that are known to be slow share no batch with
-  // others.
+  // One try, of up to kLongestTry once its batch has left. Blocks that are known to be slow share no batch
+  // with others.
   Inbox<Outcome> ask(const RunShape& run, StepIndex step, typename Request::Block block,
                      bool is_slow = false) {
     const Inbox<Outcome> outcome(loop_);
     Lane& lane = lanes_[{{run.id, step}, is_slow}];
+    if (is_slow) slow_blocks_.insert_or_assign({{run.id, step}, block.key}, outcome);
     lane.waiting.push_back({std::move(block), outcome});
     if (lane.callers < kCopies && !lane.gathering) scope_.spawn(run_caller(run, step, is_slow, lane));
     return outcome;
@@ -30,7 +31,9 @@ class Batches {
   // A batch that is stuck must not keep the next ones waiting. They may go to the same helper, and a commit
   // has no time to wait for it twice.
   static constexpr Duration kLongestTurn = std::same_as<Request, CommitBlocks> ? kLeastLate : kMostLate;
+  static constexpr Duration kLongestTry = std::same_as<Request, CommitBlocks> ? kMemory : kLongestPrepare;
 
+  using Name = std::pair<StepName, RecordKey>;
   struct Item {
     typename Request::Block block;
     Inbox<Outcome> outcome;
@@ -50,18 +53,38 @@ class Batches {
       Request request{.step = {run.id, step}};
       const std::vector<Inbox<Outcome>> outcomes = take_batch(lane, request);
       const Bell answered(loop_);
-      scope_.spawn(send(run, serialize(request), outcomes, answered));
+      scope_.spawn(send(run, std::move(request), is_slow, outcomes, answered));
       co_await answered.within(kLongestTurn);
     }
     if (--lane.callers == 0) lanes_.erase({{run.id, step}, is_slow});
   }
 
-  Task<> send(RunShape run, std::string request, std::vector<Inbox<Outcome>> outcomes, Bell answered) {
+  Task<> send(RunShape run, Request request, bool is_slow, std::vector<Inbox<Outcome>> outcomes,
+              Bell answered) {
+    std::vector<Name> names;
+    names.reserve(request.blocks.size());
+    for (const auto& block : request.blocks) names.emplace_back(request.step, block.key);
     const Address last = loop_.now() < shunned_until_ ? shunned_ : Address();
-    const Question question{run, Request::kType, std::move(request), loop_.now() + kMemory, true, {}, last};
+    const Question question{.run = run,
+                            .type = Request::kType,
+                            .request = serialize(request),
+                            .deadline = loop_.now() + kLongestTry,
+                            .is_vote = true,
+                            .last = last,
+                            .on_later_reply = std::bind_front(&Batches::hand_out_later, this, names)};
     const Result<PoolCalls::Answer> answer = co_await calls_.ask(question);
     hand_out(answer, outcomes);
+    for (size_t i = 0; is_slow && i < names.size(); ++i) slow_blocks_.erase(names[i]);
     answered.ring();
+  }
+
+  // The first helper to answer may have given up on a block that the second has got through.
+  void hand_out_later(const std::vector<Name>& names, const Buffer& bytes) {
+    const auto reply = deserialize<typename Request::Reply>(bytes.span());
+    for (size_t i = 0; reply && i < std::min(names.size(), reply->blocks.size()); ++i) {
+      const auto slow = slow_blocks_.find(names[i]);
+      if (slow != slow_blocks_.end() && !reply->blocks[i].error) slow->second.push(reply->blocks[i].result());
+    }
   }
 
   static std::vector<Inbox<Outcome>> take_batch(Lane& lane, Request& request) {
@@ -97,6 +120,7 @@ class Batches {
   Loop& loop_;
   PoolCalls& calls_;
   std::map<std::pair<StepName, bool>, Lane> lanes_;
+  std::map<Name, Inbox<Outcome>> slow_blocks_;  // That wait for an answer.
   Address shunned_;  // It has left some blocks undecided, and another helper may do better.
   Instant shunned_until_;
   Scope scope_;

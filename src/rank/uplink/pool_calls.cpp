@@ -25,7 +25,7 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
   Error cause{Code::kTimeout, "no helper answers"};
   std::vector<Error> denials;
   while (loop_.now() < question.deadline) {
-    if (loop_.now() >= asking.next_call) call_in_turn(asking);
+    if (loop_.now() >= asking.next_call && !waits_for_the_pool(asking)) call_in_turn(asking);
     const Instant next_look = std::min(look_for_dark(asking), look_for_loss(asking));
     const Instant wake = std::min(std::min(asking.next_call, next_look), question.deadline);
     std::optional<Heard> heard = co_await asking.answers.until(wake);
@@ -55,6 +55,35 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
     ++asking.failures;
   }
   co_return fail(cause);
+}
+
+// If a sound helper has had the question delivered, it is the pool that is
+// slow, and every sender's further calls would make it slower. A commit has no time to find that out,
+// so it goes by its prepare: another helper would read it only after the rank's attempt has ended.
+bool PoolCalls::waits_for_the_pool(Asking& asking) {
+  const Instant now = loop_.now();
+  if (asking.question.type == CommitBlocks::kType) {
+    if (now >= crowded_until_ || asking.calls.empty() || now - asking.began >= kAnswerBy) return false;
+    asking.next_call = asking.began + kAnswerBy;
+    return true;
+  }
+  std::vector<Address> reached;
+  for (const Call& call : asking.calls) {
+    if (!rpc_.is_stuck(call.link, kQueueSlack)) reached.push_back(call.to);
+  }
+  if (!routes_.has_a_sound_one(reached) || now - asking.calls.back().began >= kLongestSilence) return false;
+  // More helpers may have failed than the pool bears, and a further one that answers at once shows that.
+  if (!asking.has_quick_witness) {
+    const Address witness = routes_.for_call(asking.question.run, 0, reached, now);
+    asking.has_quick_witness = std::make_shared<bool>();
+    const auto note = [this, now, is_quick = asking.has_quick_witness](const Result<NoReply>& /*answer*/) {
+      *is_quick = loop_.now() - now < kLeastLate;
+    };
+    if (!witness.empty()) rpc_.call(peers_.link(witness), Ping{}, {kMostLate}, note);
+  }
+  if (*asking.has_quick_witness) return false;
+  asking.next_call = now + std::clamp((now - asking.began) / 8, kQueueSlack, kMostLate);
+  return true;
 }
 
 // Once a call is late, so many are made at once that one must reach a helper that is well. But without a view
@@ -132,6 +161,8 @@ Instant PoolCalls::look_for_loss(Asking& asking) {
 void PoolCalls::note_winner(Asking& asking, const Call& winner) {
   const Instant now = loop_.now();
   *asking.race = now;
+  if (asking.question.type == PrepareBlocks::kType)
+    crowded_until_ = now - winner.began > kAnswerBy && asking.tries > 1 ? now + kStagedLasts : Instant::min();
   if (asking.question.is_vote)
     last_vote_ = {asking.question.run.id, winner.to, now, routes_.is_resting(winner.to, now)};
   for (const Call& call : asking.calls) {
@@ -199,18 +230,22 @@ void PoolCalls::call(Asking& asking, const Address& to) {
   const Call& made = asking.calls.emplace_back(Call{to, link, loop_.now(), was_resting});
   const auto note_word = [has_spoken = made.has_spoken](uint64_t /*progress*/) { *has_spoken = true; };
   const auto is_awaited = [life = std::weak_ptr(asking.life)](const auto& tell) { tell(!life.expired()); };
-  rpc_.call_raw(link, question.type, question.request,
-                {.patience = kMemory, .on_progress = note_word, .is_awaited = is_awaited},
-                [this, link, to, was_resting, race = asking.race, began = made.began,
-                 is_vote = question.is_vote, answers = asking.answers](const Result<Buffer>& reply) {
-                  const Instant now = loop_.now();
-                  if (!reply && reply.error().code == Code::kTimeout) peers_.reset_if_dead(link, kMemory);
-                  if (!rpc_.is_open(link)) routes_.note_failed(to, now);
-                  if (reply && is_vote) routes_.note_wait(Routes::Wait::kVotes, to, now - began, now);
-                  // It waited for the same thing as the winner did.
-                  if (reply && *race && now - **race < kQueueSlack && !was_resting) routes_.note_well(to);
-                  answers.push({to, reply});
-                });
+  rpc_.call_raw(
+      link, question.type, question.request,
+      {.patience = question.type == PrepareBlocks::kType ? kLongestPrepare : kMemory,
+       .on_progress = note_word,
+       .is_awaited = is_awaited},
+      [this, link, to, was_resting, race = asking.race, began = made.began, is_vote = question.is_vote,
+       answers = asking.answers, on_later_reply = question.on_later_reply](const Result<Buffer>& reply) {
+        const Instant now = loop_.now();
+        if (!reply && reply.error().code == Code::kTimeout) peers_.reset_if_dead(link, kMemory);
+        if (!rpc_.is_open(link)) routes_.note_failed(to, now);
+        if (reply && is_vote) routes_.note_wait(Routes::Wait::kVotes, to, now - began, now);
+        // It waited for the same thing as the winner did.
+        if (reply && *race && now - **race < kQueueSlack && !was_resting) routes_.note_well(to);
+        if (reply && *race && on_later_reply) on_later_reply(*reply);
+        answers.push({to, reply});
+      });
 }
 
 void PoolCalls::reload_seeds() {

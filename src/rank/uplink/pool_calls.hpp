@@ -20,6 +20,7 @@ struct Question {
   bool is_vote = false;  // Its time tells of the helper, and not of etcd or the store.
   Address first;         // Optional.
   Address last;          // Optional. It is asked only if no other has answered within a second.
+  std::function<void(const Buffer&)> on_later_reply;  // Optional. From a helper that has lost the race.
 };
 
 class PoolCalls {
@@ -84,9 +85,11 @@ class PoolCalls {
     std::vector<Call> calls;
     uint32_t tries = 0;
     uint32_t failures = 0;
-    std::set<Address> tried;  // In vain.
+    std::set<Address> tried;                  // In vain.
+    std::shared_ptr<bool> has_quick_witness;  // Null until one is asked.
   };
 
+  bool waits_for_the_pool(Asking& asking);
   void call_in_turn(Asking& asking);
   [[nodiscard]] Duration late_after(const Question& question, const Address& to) const;
   // These two say when to look again.
@@ -108,6 +111,8 @@ class PoolCalls {
   Seeds seeds_;
   RunShape last_run_;  // Its helpers are the likeliest to be connected.
   std::optional<AnsweredVote> last_vote_;
+  Instant crowded_until_ =
+      Instant::min();  // Several helpers took longer for a prepare than an attempt lasts.
   Instant reloaded_;
   Instant fetched_;
   Instant adopted_;

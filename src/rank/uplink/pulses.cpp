@@ -6,6 +6,9 @@ namespace tp {
 namespace {
 
 constexpr size_t kLooksForACause = 10;
+// Every sender waits in an overload, and their pulses alone could keep the pool from getting over it.
+constexpr int kGapsForAnAnswer = 16;
+constexpr Duration kLongestGapOfPulses = 2 * kPulsePeriod;  // Any longer, and a sender seems silent.
 
 // A block that is tried again and again passes through other states, which are not why it waits.
 std::string commonest(const std::deque<std::string>& causes) {
@@ -17,12 +20,13 @@ bool is_waiting(const RunWait& wait) { return wait.waited_ms > 0; }
 
 }  // namespace
 
-Pulses::Pulses(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Hooks hooks)
+Pulses::Pulses(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Hooks hooks, bool has_neighbours)
     : loop_(loop),
       rpc_(rpc),
       peers_(peers),
       routes_(routes),
       hooks_(std::move(hooks)),
+      has_neighbours_(has_neighbours),
       pulse_{.sender = loop.random()},
       changed_(loop) {
   scope_.spawn(keep_telling());
@@ -68,15 +72,26 @@ Task<> Pulses::keep_telling() {
       if (const Address to = choose_helper(); !to.empty()) {
         const Told told = told_[to] = {peers_.link(to), ++pulse_.serial};
         rpc_.call(told.link, pulse_, {.patience = kMemory},
-                  [this, alive = std::weak_ptr(alive_), to, told](const Result<NoReply>& answer) {
-                    if (answer && !alive.expired()) on_answer(to, told.serial);
+                  [this, alive = std::weak_ptr(alive_), to, told, now](const Result<NoReply>& answer) {
+                    if (answer && !alive.expired()) on_answer(to, told.serial, loop_.now() - now);
                   });
       }
     }
     co_await changed_.until(now + kLeastWait);
     if (!has_news_ && causes_.empty() && answered_ == pulse_.serial)
       co_await changed_.until(now + kPulsePeriod);
+    if (pulse_.serial > answered_ + routes_.failures() && loop_.now() >= now + kLeastWait)
+      least_gap_ = std::clamp(2 * least_gap_, 2 * kLeastWait, kLongestGapOfPulses);
+    const Instant next = now + std::max(least_gap_, gap_while_waiting());
+    while (loop_.now() < next) co_await changed_.until(next);
   }
+}
+
+// A machine may have hundreds of private uplinks, and a long wait is little news.
+Duration Pulses::gap_while_waiting() const {
+  if (!has_neighbours_ || pulse_.runs.empty()) return 0s;
+  return std::min<Duration>(2 * std::ranges::max(pulse_.runs, {}, &RunWait::waited_ms).waited_ms * 1ms,
+                            kLongestGapOfPulses);
 }
 
 Address Pulses::choose_helper() {
@@ -88,8 +103,9 @@ Address Pulses::choose_helper() {
   return routes_.is_in_view(home_) ? tried_.emplace_back(home_) : Address();
 }
 
-void Pulses::on_answer(const Address& from, uint64_t serial) {
+void Pulses::on_answer(const Address& from, uint64_t serial, Duration took) {
   if (serial < answered_) return;
+  least_gap_ = std::min(kGapsForAnAnswer * took, kLongestGapOfPulses);
   answered_ = serial;
   home_ = from;
   tried_.clear();

@@ -19,7 +19,7 @@ class Pulses {
     std::function<void()> on_no_helper;           // The view is empty or stale.
   };
 
-  Pulses(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Hooks hooks);
+  Pulses(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Hooks hooks, bool has_neighbours);
   Pulses(const Pulses&) = delete;
   Pulses& operator=(const Pulses&) = delete;
   ~Pulses();
@@ -35,20 +35,23 @@ class Pulses {
 
   void take_waits();
   Task<> keep_telling();
+  [[nodiscard]] Duration gap_while_waiting() const;
   [[nodiscard]] Address choose_helper();
-  void on_answer(const Address& from, uint64_t serial);
+  void on_answer(const Address& from, uint64_t serial, Duration took);
 
   Loop& loop_;
   Rpc& rpc_;
   Peers& peers_;
   Routes& routes_;
   Hooks hooks_;
+  bool has_neighbours_;  // As in Placer.
   Pulse pulse_;
   std::map<RunId, std::deque<std::string>> causes_;  // At the last few looks.
   std::map<Address, Told> told_;
   std::vector<Address> tried_;  // Since the last answer.
   Address home_;                // That gave it.
   uint64_t answered_ = 0;
+  Duration least_gap_{0};  // Between two pulses. It grows with the time that helpers take to answer.
   bool has_news_ = false;  // A run or a wait has come or gone.
   Bell changed_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();

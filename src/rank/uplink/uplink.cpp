@@ -43,7 +43,8 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
       pulses_(loop, to_pool_, peers_, routes_,
               {.waits = std::bind_front(&Uplink::waits, this),
                .some_run = std::bind_front(&Uplink::some_run, this),
-               .on_no_helper = std::bind_front(&PoolCalls::doubt_view, &calls_)}) {
+               .on_no_helper = std::bind_front(&PoolCalls::doubt_view, &calls_)},
+              is_private) {
   calls_.on_view = [this] {
     placer_.note_view();
     waitlist_.note_view();
@@ -239,7 +240,9 @@ Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
       const Inbox<Result<Staged>> preparing = prepares_.ask(block.run, block.step, claim);
       Result<Staged> staged = co_await preparing;
       if (staged) staged->prepare_ms = as_ms(slowest_prepare(loop_.now() - placed - age));
-      if (staged && staged->binding && age > kStagedLasts) break;  // Its holders may have gone since.
+      const bool lacks_a_holder =
+          staged && routes_.entries_of(staged->holders).size() < staged->holders.size();
+      if (lacks_a_holder && age > kStagedLasts) break;
       if (!staged && staged.error().code == Code::kNotFound) {
         routes_.note_failures(receipts->size());
         break;

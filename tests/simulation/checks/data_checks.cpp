@@ -187,7 +187,9 @@ void DataChecks::whole_step_has_the_values_sent(const Declaration& declaration, 
     for (const Label part : ending.earlier)
       levels[1][history_.versions[part].box.start] = &history_.versions[part];
   }
-  const Run run({std::shared_ptr<Store>(), &files_}, {declaration});
+  Declaration stored_as = declaration;
+  stored_as.id = history_.whole_id(declaration.id);
+  const Run run({std::shared_ptr<Store>(), &files_}, {stored_as});
   const Step step = run.step(manifest.whole->number).value();
   scheduler_.require(manifest.whole->fields.size() == levels.size(), "results_have_the_values_sent",
                      "step {} of {} has other levels", manifest.step, to_string(declaration.id));

@@ -205,7 +205,10 @@ void Fabric::deliver(LinkId to, Packet packet) {
   end(far_end(to)).last_delivery = scheduler_.now();
   end(to).is_connected |= packet.kind == Packet::Kind::kFrame;
   if (packet.kind == Packet::Kind::kOpen) return;
-  owner->process_.post([this, to, owner, packet = std::move(packet)]() mutable {
+  const bool is_accepted = (to & 1U) != 0;
+  const bool waits = is_accepted && scheduler_.now() >= end(to).expedited_until;
+  (owner->process_.*
+   (waits ? &Process::defer : &Process::post))([this, to, owner, packet = std::move(packet)]() mutable {
     if (!end(to).open || owner->handler_ == nullptr) return;
     if (packet.kind == Packet::Kind::kClose) {
       end(to).open = false;

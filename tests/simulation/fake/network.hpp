@@ -53,6 +53,7 @@ class Fabric {
     bool losing = false;        // Its process died with these frames unsent.
     Duration last_arrival{0};
     Duration last_delivery{0};
+    Duration expedited_until{0};
     std::list<Packet> unsent;  // For want of room on a narrow link.
     std::vector<Packet> held;
     std::map<uint64_t, Frame> requests;  // That it has not answered, by call. Without payloads.
@@ -96,6 +97,7 @@ class Endpoint final : public Network {
   bool is_connecting(LinkId link) override { return fabric_.is_connecting(link); }
   bool is_stuck(LinkId link, Duration time) override { return fabric_.is_stuck(link, time); }
   void send(LinkId link, Frame frame) override { fabric_.send(link, std::move(frame)); }
+  void expedite(LinkId link) override { fabric_.end(link).expedited_until = process_.scheduler.now() + 2s; }
   void close(LinkId link) override { fabric_.close(link); }
   // What the kernel does when the process ends.
   void close_all();

@@ -16,13 +16,19 @@ void Process::post(std::function<void()> work) {
   wake();
 }
 
+void Process::defer(std::function<void()> work) {
+  if (!alive_ || (site.wire().turn_time == 0s && deferred_.empty())) return post(std::move(work));
+  deferred_.emplace_back(scheduler.now(), std::move(work));
+  wake();
+}
+
 Loop::TimerId Process::at(Instant when, std::function<void()> work) {
   const TimerId timer = ++last_timer_;
   if (!alive_) return timer;
   timers_.emplace(timer, std::move(work));
   scheduler.after(std::max(when, now()) - now(), [this, timer] {
     if (!timers_.contains(timer)) return;
-    due_.push_back(timer);
+    due_.emplace_back(scheduler.now(), timer);
     wake();
   });
   return timer;
@@ -40,6 +46,7 @@ Undo Process::pause() {
 void Process::kill() {
   alive_ = false;
   posted_.clear();
+  deferred_.clear();
   timers_.clear();
 }
 
@@ -49,7 +56,7 @@ void Process::wake() {
 
 void Process::take_turn() {
   Site& machine = site.wire();
-  while (pauses_ == 0 && !(posted_.empty() && due_.empty())) {
+  while (pauses_ == 0 && !(posted_.empty() && deferred_.empty() && due_.empty())) {
     run_next();
     if (machine.turn_time == 0s) continue;
     machine.computing_until = std::max(machine.computing_until, scheduler.now()) + machine.turn_time;
@@ -60,12 +67,20 @@ void Process::take_turn() {
 
 void Process::run_next() {
   ++turns;
+  if (!deferred_.empty()) {
+    const bool timer_is_due = !due_.empty() && due_.front().first < deferred_.front().first;
+    if (turns % 3 == 0 || (posted_.empty() && !timer_is_due)) {
+      const std::function<void()> work = std::move(deferred_.front().second);
+      deferred_.pop_front();
+      return work();
+    }
+  }
   if (!posted_.empty()) {
     const std::function<void()> work = std::move(posted_.front());
     posted_.pop_front();
     return work();
   }
-  const auto timer = timers_.extract(due_.front());
+  const auto timer = timers_.extract(due_.front().second);
   due_.pop_front();
   if (!timer.empty()) timer.mapped()();
 }

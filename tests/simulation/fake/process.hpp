@@ -51,6 +51,10 @@ class Process final : public Loop {
   void cancel(TimerId timer) override { timers_.erase(timer); }
 
   void after(Duration delay, std::function<void()> work) { at(now() + delay, std::move(work)); }
+  // As post(), for a request that has no precedence. Where computing takes time, it waits as in the real
+  // loop: other work passes it, but gets at most two turns in a row, and timers wait for what came before
+  // them.
+  void defer(std::function<void()> work);
   Undo pause();
   void kill();
   [[nodiscard]] bool alive() const { return alive_; }
@@ -77,7 +81,8 @@ class Process final : public Loop {
   Duration resumed_{-1};
   TimerId last_timer_ = 0;
   std::deque<std::function<void()>> posted_;
-  std::deque<TimerId> due_;
+  std::deque<std::pair<Duration, std::function<void()>>> deferred_;  // These two with when they came.
+  std::deque<std::pair<Duration, TimerId>> due_;
   std::unordered_map<TimerId, std::function<void()>> timers_;
 };
 
