@@ -14,4 +14,6 @@ A run with manifests, steps or snapshots and no declaration is `Corrupt`, for he
 
 **Tried for that, and not kept.** The assembler wrote the count of steps to one file after each manifest, and readers read it first. The loss then showed. But opening a run took one request more than the six cases of `test_a_named_run_opens_without_a_look_at_the_others` allow, and each step took another write.
 With the count in a file's name, the listing that readers already make would show it. That takes a write and a removal for each step, and was not built. Either way, a copy of a running run that takes the count after the manifests would read as damaged.
-`test_the_loss_of_an_open_run_s_newest_manifest_shows` is expected to fail.
+
+**How it ended.** An empty mark, `INDEX.ok`, follows each manifest. It lies in the same folder, so readers make no further request. The assembler writes it while it tidies the step, after the next step may appear, and any helper that later finds the step without one adds it.
+That costs one write for each step. A manifest that is lost before its mark is written, or together with it, still does not show. Nor does it in the one call that lists nothing, for the number of a run's last step. The tests are `test_the_loss_of_an_open_run_s_newest_manifest_shows` and `Damage.WhoeverFindsAStepPublishedMakesTheLossOfItsManifestShow`.

@@ -260,7 +260,7 @@ def write(*numbers):
         file.write("n", np.array([{first} + number]), [2], [world.rank], [1])
         file.end_step()
 def is_published(number):
-    return len(glob.glob("{RunPattern(site.pool.store, name).manifests}/0*")) > {first} + number
+    return len(glob.glob("{RunPattern(site.pool.store, name).manifests}/*[0-9]")) > {first} + number
 def lacks(number, writer):
     status = subprocess.getoutput("{TIDEPOOL} status {site.pool.file} --simulation {name}")
     return f"step {{{first} + number}}: 1 of 2 writers have ended it; missing writer {{writer}}" in status

@@ -144,12 +144,23 @@ TEST_F(Damage, NeitherALostPackNorALostMarkIsADeletion) {
   EXPECT_EQ(code_of(read_whole(run, 20)), Code::kCorrupt);
 }
 
-TEST_F(Damage, ExpectedFailureNorIsALostPackBesideADeletionFromAFullStore) {
+TEST_F(Damage, NorIsALostPackBesideADeletionFromAFullStore) {
+  for (StepIndex step = 0; step < 4; ++step) ASSERT_EQ(tidy_if_published(*store, {id, step}), true);
   store->full = true;
   ASSERT_TRUE(remove_steps(run, 1));
   ASSERT_THAT(*run.steps(), ElementsAre(10, 20, 30));
   lose(layout::step_file(id, 1, "all.pack"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code_of(read_whole(run, 10)), Code::kCorrupt), "kCorrupt");
+  EXPECT_EQ(code_of(read_whole(run, 10)), Code::kCorrupt);
+  EXPECT_THAT(*run.steps(), ElementsAre(10, 20, 30));
+  ASSERT_TRUE(remove_steps(run, 21));
+  EXPECT_THAT(*run.steps(), ElementsAre(30));
+}
+
+TEST_F(Damage, WhoeverFindsAStepPublishedMakesTheLossOfItsManifestShow) {
+  ASSERT_EQ(tidy_if_published(*store, {id, 3}), true);
+  lose(layout::manifest(id, 3));
+  EXPECT_EQ(code_of(run.steps()), Code::kCorrupt);
+  EXPECT_EQ(code_of(run.step(30)), Code::kCorrupt);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ import time
 import tidepool
 from support.bucket import serve_bucket
 from support.build import TIDEPOOL
+from support.layout import is_manifest
 from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
 
@@ -23,7 +24,7 @@ def test_the_backlog_passes_to_helpers_that_stay(monkeypatch, make_pool):
         delay_s = 0.3
 
         def slow_down(method, key):
-            if "/manifests/" in key:
+            if is_manifest(key):
                 creates[key] += method == "PUT"
                 time.sleep(delay_s)
 

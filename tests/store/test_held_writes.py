@@ -11,7 +11,7 @@ import pytest
 import tidepool
 from support.bucket import serve_bucket
 from support.build import run_tidepool
-from support.layout import RunPaths
+from support.layout import RunPaths, is_manifest
 from support.processes import wait_until
 
 
@@ -26,7 +26,7 @@ def hold_first_manifest(bucket, rivals_too=False):
     held, landed, released = [], [], threading.Event()
 
     def between(key):
-        if (rivals_too or not held) and "/manifests/" in key:
+        if (rivals_too or not held) and is_manifest(key):
             held.append(key)
             bucket.lock.wait_for(released.is_set, 60)
             landed.append(key)
@@ -71,7 +71,7 @@ def test_a_slipping_write_does_not_bring_back_a_deleted_manifest(bucket, make_po
     held, release = hold_first_manifest(bucket)
     pool = make_pool(3, "--store", bucket.location)
     save(pool, [(step, block) for step in (0, 1) for block in (0, 1)], 1)
-    wait_until(lambda: sum("/manifests/" in key for key in list(bucket.objects)) == 2, what="two steps")
+    wait_until(lambda: sum(is_manifest(key) for key in list(bucket.objects)) == 2, what="two steps")
     run_tidepool("rm", bucket.location, "jet", "--before", 1)
     assert bucket.objects[held[0]] == b""
     assert release(), "no store can stop the write, so it must not count"

@@ -5,6 +5,7 @@ import pytest
 
 import tidepool
 from support.bucket import serve_bucket
+from support.layout import is_manifest
 from support.processes import wait_until
 
 
@@ -33,7 +34,7 @@ def test_up_refuses_a_server_that_slips_in_only_some_races(bucket, make_pool):
 
 
 def test_a_slip_after_the_start_gives_no_second_result(bucket, make_pool):
-    held = slip(bucket, lambda key: "/manifests/" in key)
+    held = slip(bucket, lambda key: is_manifest(key))
     pool = make_pool(3, "--store", bucket.location)
     with tidepool.connect(pool.file) as client:
         sim = client.open("jet", fields={"u": tidepool.Field((2,), "int8", 1)})

@@ -10,7 +10,7 @@ import pytest
 import tidepool
 from support.bucket import serve_bucket
 from support.dashboard import running_dashboard
-from support.layout import RunPaths
+from support.layout import RunPaths, is_manifest
 from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
 
@@ -30,19 +30,23 @@ def written(bucket, part):
     return [key for key, _body in list(bucket.written) if part in key]
 
 
+def manifests(bucket):
+    return list(filter(is_manifest, written(bucket, "")))
+
+
 def test_later_manifests_are_agreed_on_but_not_created_until_the_first_is(bucket, make_pool):
     pool = make_pool(3, "--store", bucket.location)
     run = open_run(pool.file, run="r")
     bucket.written.clear()
-    bucket.before_answer = lambda verb, key: verb == "PUT" and "/manifests/" in key and bucket.release.wait()
+    bucket.before_answer = lambda verb, key: verb == "PUT" and is_manifest(key) and bucket.release.wait()
     for step in reversed(STEPS):
         save(run, step)
-    wait_until(lambda: len(written(bucket, ".value")) >= len(STEPS) and written(bucket, "/manifests/"),
+    wait_until(lambda: len(written(bucket, ".value")) >= len(STEPS) and manifests(bucket),
                what="a vote for each step")
-    assert len(written(bucket, "/manifests/")) == 1
+    assert len(manifests(bucket)) == 1
     bucket.release.set()
     assert_published(bucket.location, STEPS)
-    assert [int(key.rpartition("/")[2]) for key in written(bucket, "/manifests/")] == STEPS
+    assert [int(key.rpartition("/")[2]) for key in manifests(bucket)] == STEPS
     times = [tidepool.results(bucket.location)["jet"][step].published for step in STEPS]
     assert times == sorted(times)
     pool.down()
@@ -54,14 +58,14 @@ def test_so_are_those_of_whole_steps_that_repeat_an_attribute(bucket, make_pool)
     with tidepool.connect(pool.file) as client:
         sim = client.open("jet", run="r", writer=0, writers=1)
         bucket.before_answer = lambda verb, key: (
-            verb == "PUT" and "/manifests/" in key and bucket.release.wait())
+            verb == "PUT" and is_manifest(key) and bucket.release.wait())
         for number in STEPS:
             with sim.step(number) as step:
                 step.put("u", np.ones(3), attributes={"long_name": "speed"})
         sim.flush()
         wait_until(lambda: any(f"/{STEPS[-1]:012}/" in key for key in written(bucket, ".index")),
                    what="the last step's index")
-        assert len(set(written(bucket, "/manifests/"))) < STEPS[-1]
+        assert len(set(manifests(bucket))) < STEPS[-1]
         bucket.release.set()
     last = tidepool.results(bucket.location)["jet"].wait(STEPS[-1], timeout=60)
     assert last["u"].attributes["long_name"] == "speed"
@@ -71,11 +75,11 @@ def test_prepared_steps_stay_behind_one_whose_manifest_is_refused(bucket, make_p
     pool = make_pool(3, "--store", bucket.location)
     run = open_run(pool.file, run="r")
     refused = []
-    bucket.refuses = lambda key: "/manifests/" in key and key.endswith("2") and not refused.append(key)
+    bucket.refuses = lambda key: is_manifest(key) and key.endswith("2") and not refused.append(key)
     for step in reversed(STEPS):
         save(run, step)
     wait_until(lambda: "cannot be published" in pool.log_tails(), what="an attempt to fail")
-    assert refused and len(written(bucket, "/manifests/")) == 2
+    assert refused and len(manifests(bucket)) == 2
     bucket.refuses = lambda key: False
     assert_published(bucket.location, STEPS)
     pool.down()
@@ -107,7 +111,7 @@ def test_an_analysis_reads_many_small_blocks_in_few_requests(bucket, make_pool):
     bucket.before_answer = lambda method, key: method == "GET" and key.endswith(".pack") and reads.append(key)
     with tidepool.connect(pool.file) as client:
         save_with_pictures(client, "jet", 256)
-        wait_until(lambda: written(bucket, "/manifests/"), what="the step")
+        wait_until(lambda: manifests(bucket), what="the step")
     assert len(reads) < 64
     pool.down()
 
@@ -129,7 +133,7 @@ def test_a_run_whose_reads_hang_holds_up_no_analysis_of_another(bucket, make_poo
         for number in range(8):
             save_with_pictures(client, f"other{number}", 1)
         try:
-            wait_until(lambda: len(written(bucket, "/manifests/")) == 8, what="the other runs' steps")
+            wait_until(lambda: len(manifests(bucket)) == 8, what="the other runs' steps")
         finally:
             bucket.release.set()
     pool.down()

@@ -124,6 +124,11 @@ def matches(key, pattern):
     return fnmatch.fnmatchcase(key, str(pattern)) or fnmatch.fnmatchcase(key, f"{pattern}/*")
 
 
+def is_manifest(key):
+    """Of any run. The mark that follows a manifest is none."""
+    return re.search(r"/manifests/\d+$", key) is not None
+
+
 def runs_of(store, name):
     """The `RunPaths` of every run of a simulation in a folder. It must have one."""
     if not (runs := _runs(_Folder(store), name)):

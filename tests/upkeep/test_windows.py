@@ -243,7 +243,7 @@ def test_windows_are_idle_when_their_run_is(pool, name):
     assert windows.state() == "open"
     pool.down()
     assert [step.number for step in windows.follow(timeout=20, until_idle=True)] == [0]
-    RunPaths(pool.store, windows.name, "0").manifest(0).unlink()  # As if it were still due.
+    shutil.rmtree(RunPaths(pool.store, windows.name, "0").manifests)  # As if it were still due.
     assert windows.state() == "open"
 
 

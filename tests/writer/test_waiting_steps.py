@@ -10,7 +10,7 @@ import pytest
 import tidepool
 from open_bugs.expecting import expect, open_bug
 from support.bucket import serve_bucket
-from support.layout import RunPattern, matches
+from support.layout import RunPattern, is_manifest, matches
 from support.sized_runs import KIB, MIB
 from support.writing import paused, published
 from writer.ranks import judged
@@ -98,7 +98,7 @@ def test_and_for_publishing_that_stands_still(make_pool, connect, monkeypatch):
     with serve_bucket(monkeypatch) as bucket:
         sim = connect(make_pool(3, "--store", bucket.location).file).open("jet", writer=0, writers=1)
         until = time.monotonic() + 50
-        bucket.refuses = lambda key: "/manifests/" in key and time.monotonic() < until
+        bucket.refuses = lambda key: is_manifest(key) and time.monotonic() < until
         sim.step(0).submit()
         sim.finish(0)
         is_closed, until = any(key.endswith("/closed") for key in list(bucket.objects)), 0

@@ -8,6 +8,7 @@
 
 #include "common/store/forwarding_store.hpp"
 #include "common/store/keys.hpp"
+#include "common/store/manifest_marks.hpp"
 #include "common/store/marker.hpp"
 #include "common/store/store_root.hpp"
 
@@ -31,6 +32,7 @@ Result<IdFile> find_id_file(Store& part) {
 
 // Whether an answer about this key can let a record or a vote go.
 bool has_saved_data(std::string_view key) {
+  if (key.ends_with(kManifestMarkSuffix)) return false;
   if (key.starts_with(".ledgers/")) return !key.ends_with(".declaration");
   return std::ranges::any_of(
       std::array{"/steps/", "/manifests/", "/ledgers/", "/epochs/"},

@@ -1,6 +1,7 @@
 #include "helper/node/tidy.hpp"
 
 #include "common/format/layout.hpp"
+#include "common/store/manifest_marks.hpp"
 #include "common/store/results.hpp"
 #include "common/store/run_files.hpp"
 
@@ -25,7 +26,12 @@ Result<StepVerdict> judge_and_tidy(RunFolder& store, const StepName& step) {
   return store.sync(layout::manifest_folder(step.run))
       .and_then([&] { return remove_each(store, step, verdict->garbage); })
       .and_then([&] { return has_packs ? store.sync(layout::step_folder(step.run, step.step)) : Result<>(); })
-      .and_then([&] { return std::move(verdict); });
+      .and_then([&] {
+        // Its assembler may have died first. A store with no room for the mark must not hold the step up.
+        if (has_packs && has_file(store, manifest_mark(step.run, step.step)) == false)
+          std::ignore = mark_manifest(store, step.run, step.step);
+        return std::move(verdict);
+      });
 }
 
 Result<bool> tidy_if_published(Store& store, const StepName& step) {

@@ -1,6 +1,7 @@
 #include "helper/publish/manifest_writer.hpp"
 
 #include "common/format/layout.hpp"
+#include "common/store/manifest_marks.hpp"
 #include "common/store/results.hpp"
 #include "common/store/run_files.hpp"
 #include "common/store/upkeep_files.hpp"
@@ -63,7 +64,13 @@ Result<> tidy_after_create(RunFolder& store, const StepName& step, const Encoded
   const Result<> kept = encoded.bytes ? withdraw_if_removed(store, key, *encoded.bytes) : Result<>();
   std::ignore = store.end_agreement(key);  // What is left of it does no harm.
   if (!kept) return kept;
-  if (created && encoded.files) return remove_all_but(store, step, *encoded.files);
+  if (created && encoded.files) {
+    return store.overlap(2, [&](size_t index) {
+      if (index == 0) return remove_all_but(store, step, *encoded.files);
+      std::ignore = mark_manifest(store, step.run, step.step);  // Or else the sweep does.
+      return Result<>();
+    });
+  }
   return tidy_if_published(store, step).map([](bool /*published*/) {});
 }
 

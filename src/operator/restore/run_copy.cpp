@@ -2,6 +2,7 @@
 
 #include "common/format/layout.hpp"
 #include "common/format/stripe.hpp"
+#include "common/store/manifest_marks.hpp"
 #include "results/reader/check.hpp"
 #include "results/reader/reader.hpp"
 
@@ -96,7 +97,9 @@ Result<> copy_manifest(const Run& from, Store& store, const RunId& to, StepIndex
   const RunUid named = std::exchange((*manifest)->run, to.uid);
   if (named != RunUid::kUnknown && named != from.id().uid && from.id().uid != uid_of_earlier_run(from.id()))
     return damaged(layout::manifest(from.id(), index), "it is the manifest of another run");
-  return store.put(layout::manifest(to, index), {encode_manifest(**manifest)});
+  return store.put(layout::manifest(to, index), {encode_manifest(**manifest)}).and_then([&] {
+    return state == StepState::kDeleted ? Result<>() : mark_manifest(store, to, index);
+  });
 }
 
 Result<> copy_manifests(const Run& from, Store& store, const RunId& to, std::span<const StepState> listed) {

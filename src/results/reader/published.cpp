@@ -2,6 +2,7 @@
 
 #include "common/format/layout.hpp"
 #include "common/store/claims.hpp"
+#include "common/store/manifest_marks.hpp"
 #include "common/store/step_numbers.hpp"
 
 namespace tp {
@@ -27,10 +28,22 @@ Result<bool> lacks_files(Store& store, const RunId& run, const Manifest& manifes
   });
 }
 
-// The oldest step from `from` on that has files, and is not known to be deleted or to lack any.
+// The oldest step from `from` on whose deletion has not begun, or else the count of those that are published.
+Result<StepIndex> oldest_marked(Store& store, const RunId& run, StepIndex from) {
+  const Result<ListedManifests> listed = list_manifests(store, run);
+  if (!listed) return fail(listed.error());
+  return read_marks(store, run).map([&](const Marks& deletions) {
+    const auto kept = std::ranges::find_if(
+        listed->marked, [&](StepIndex step) { return step >= from && !deletions.cover(step); });
+    return kept == listed->marked.end() ? listed->count() : *kept;
+  });
+}
+
+// The oldest step from `from` on that has its mark, or has files, and is not known to be deleted or to lack
+// any.
 Result<StepIndex> oldest_kept(Store& store, const Declaration& declaration, StepIndex from) {
   const RunId& run = declaration.id;
-  const Result<StepIndex> published = count_published(store, run);
+  const Result<StepIndex> published = oldest_marked(store, run, from);
   if (!published) return published;
   const Result<std::vector<StoreEntry>> folders = store.list(layout::steps_folder(run));
   if (!folders) return fail(folders.error());
@@ -53,12 +66,13 @@ Result<std::vector<StepState>> list_steps(Store& store, const RunInfo& run) {
   const RunId& id = run.declaration.id;
   const Result<StepIndex> least = least_published(store, id);  // Before the listing, which then has them all.
   if (!least) return fail(least.error());
-  const Result<std::map<uint64_t, uint64_t>> sizes = list_numbered(store, layout::manifest_folder(id));
-  if (!sizes) return fail(sizes.error());
-  const StepIndex count = std::max<StepIndex>(*least, sizes->empty() ? 0 : sizes->rbegin()->first + 1);
-  if (count - sizes->size() > kMostLost) {
+  const Result<ListedManifests> listed = list_manifests(store, id);
+  if (!listed) return fail(listed.error());
+  const std::map<uint64_t, uint64_t>& sizes = listed->sizes;
+  const StepIndex count = std::max(*least, listed->count());
+  if (count - sizes.size() > kMostLost) {
     return fail(Code::kCorrupt, "{} lacks {} of {} manifests", layout::manifest_folder(id),
-                count - sizes->size(), count);
+                count - sizes.size(), count);
   }
   std::vector<StepState> steps(count, StepState::kLost);
   std::vector<StepIndex> emptied;
@@ -66,7 +80,7 @@ Result<std::vector<StepState>> list_steps(Store& store, const RunInfo& run) {
     steps[step] = StepState::kThere;
     if (size == 0) emptied.push_back(step);
   };
-  for (const auto& [step, size] : *sizes) note(step, size);
+  for (const auto& [step, size] : sizes) note(step, size);
   // A listing can miss a file that is created or replaced while it runs, and yet show a later one.
   for (size_t step = 0, absent = 0; step < count && absent < kMostSecondLooks; ++step) {
     if (steps[step] != StepState::kLost) continue;

@@ -3,6 +3,7 @@
 #include "common/format/layout.hpp"
 #include "common/store/ballast.hpp"
 #include "common/store/keys.hpp"
+#include "common/store/manifest_marks.hpp"
 #include "common/store/step_digests.hpp"
 #include "common/store/upkeep_files.hpp"
 #include "common/store/window_receipts.hpp"
@@ -117,6 +118,7 @@ Result<> write_tombstones(const Run& run, std::span<const StepRange> steps, cons
       return {};
     }
     if (done) done = store.put(layout::manifest(run.id(), there[at]), {});
+    if (done) done = store.remove(manifest_mark(run.id(), there[at]));
   }
   // A tombstone from an interrupted attempt may be visible and not yet durable.
   return done.and_then([&] { return store.sync(layout::manifest_folder(run.id())); });
@@ -187,6 +189,7 @@ Result<> remove(const Run& run, const std::vector<StepState>& listed, const Step
     if (mark && !*mark && written.error().code == Code::kNoSpace)
       return remove_unmarked(run, steps, published, removed, resends);
     if (!mark || !*mark || !remove_intact_mark(run)) return written;  // See cleared_steps().
+    if (Result<> done = unmark_manifests(run.store(), run.id(), steps); !done) return done;
     if (Result<> done = remove_files(run, steps, removed, indexes); !done) return done;
     written = write_tombstones(run, published, resends, removed);
   }

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "common/store/manifest_marks.hpp"
 #include "common/store/results.hpp"
 #include "results/reader/run.hpp"
 
@@ -84,7 +85,7 @@ void DataChecks::on_synced(const Site& site, Label label) {
 void DataChecks::on_released(const Site& /*site*/, Label label) { note_fewer_copies(label); }
 
 RunFacts* DataChecks::run_of(const std::string& key, std::string (*folder)(const RunId&)) {
-  if (key.find("/.") != std::string::npos) return nullptr;
+  if (key.find("/.") != std::string::npos || key.ends_with(kManifestMarkSuffix)) return nullptr;
   for (auto& [id, run] : history_.runs) {
     if (key.starts_with(folder(history_.whole_id(id)) + '/')) return &run;
   }
