@@ -9,7 +9,7 @@ the user was still over the quota.
 
 **Fix.** A new run's declaration is charged to the quota. Once that is reached, the open waits, unless the declaration has at most 16 KiB and the user's runs without a step take under 1 MiB. Refusing every open would end jobs that now wait for a deletion. What `rm --all` leaves of a run no longer counts.
 
-A user who opened, closed and deleted runs in a loop then left up to 4 MiB each time. So in one folder, `rm --all` replaces a declaration's long attributes with their digest (`test_deleted_runs_leave_no_more_than_the_quota`).
+A user who opened, closed and deleted runs in a loop then left up to 4 MiB each time. So `rm --all` replaces a declaration's long attributes with their digest (`test_deleted_runs_leave_no_more_than_the_quota`).
 
 **Still open** in a bucket or shards, where a late write of that file could land on a new run of the same name. The rest of a declaration stays in any store, and so do a living run's digests and receipts. A resend cannot be answered without its digest, so counting those would stop every run with `keep_last` in the end.
 

@@ -124,6 +124,7 @@ def test_a_damaged_store_fails(shared_pool):
         run = RunPaths(shared_pool.store, "damaged", BRISK.run)
         for pack in run.step(STEP).glob("*.pack"):
             pack.unlink()
-        run.manifest(LAST_STEP).unlink()
+        for file in run.manifest(LAST_STEP), run.manifest(LAST_STEP).with_suffix(".ok"):
+            file.unlink()  # If its mark stayed, the reader itself would report the loss.
         assert {"P1 result unreadable", "P1 saved block lost", "P3 step withdrawn"} <= rules_broken(
             simulation.history())

@@ -5,11 +5,10 @@ import pytest
 import tidepool
 from faults.test_space import await_full_store, small_disk
 from open_bugs.expecting import expect, expect_soon, open_bug
-from support.bucket import serve_bucket
 from support.layout import RunPaths
 from support.sized_runs import KIB, MIB, Noise
 from usage.test_quota_edges import fill_quota
-from usage.test_remains import change_an_attribute_in_each_step, declare_and_delete_runs
+from usage.test_remains import change_an_attribute_in_each_step
 from usage.users import bytes_in
 
 
@@ -37,16 +36,6 @@ def test_blocks_that_wait_in_one_pool_count_in_another(make_pool, connect):
     within = fill_quota(Noise(connect(first.token("ann")), 2, 128 * KIB))
     more = fill_quota(Noise(connect(second.token("ann")), 2, 128 * KIB, "plume"))
     expect(more <= within / 4, f"{more} blocks were saved after the {within} that reached the quota")
-
-
-@open_bug("in a bucket, a deleted run's declaration stays whole")
-def test_deleted_runs_leave_no_more_than_the_quota_in_a_bucket(make_pool, monkeypatch):
-    with serve_bucket(monkeypatch) as bucket:
-        pool = make_pool(3, "--store", bucket.location)
-        declare_and_delete_runs(pool)
-        pool.kill()
-        left = sum(len(contents) for key, contents in bucket.objects.items() if key.startswith("jet/"))
-    expect(left < 3 * MIB, f"{left} bytes are left")
 
 
 @open_bug("a writer may yet name a value that has been replaced")

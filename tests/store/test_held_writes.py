@@ -76,7 +76,7 @@ def test_a_slipping_write_does_not_bring_back_a_deleted_manifest(bucket, make_po
     assert bucket.objects[held[0]] == b""
     assert release(), "no store can stop the write, so it must not count"
     run = tidepool.results(bucket.location)["jet"]
-    assert run.steps() == [1] and run.wait(0, timeout=0).number == 1
+    assert run.steps() == [1] and run.wait(0, timeout=0, skip_deleted=True).number == 1
     with pytest.raises(KeyError, match="deleted"):
         run[0]
     save(pool, [(0, 0), (2, 0), (2, 1)], 1)

@@ -5,6 +5,7 @@ import pytest
 
 import tidepool
 from support.bucket import serve_bucket
+from support.bucket import serve_bucket
 from support.layout import RunPaths
 from support.processes import wait_until
 from support.sized_runs import KIB, MIB, steps_of, write_step
@@ -37,6 +38,14 @@ def change_an_attribute_in_each_step(pool, client, writers, **options):
 def test_deleted_runs_leave_no_more_than_the_quota(pool):
     declare_and_delete_runs(pool)
     assert bytes_in(pool.store / "jet") < MIB
+
+
+def test_deleted_runs_leave_no_more_than_the_quota_in_a_bucket(make_pool, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", bucket.location)
+        declare_and_delete_runs(pool)
+        pool.kill()
+        assert sum(len(contents) for key, contents in bucket.objects.items() if key.startswith("jet/")) < MIB
 
 
 def test_a_writer_gives_a_value_again_that_another_connection_on_its_seat_has_replaced(pool, connect):

@@ -68,12 +68,21 @@ Result<RunInfo> draft_in_store(Store& store, const Declaration& declaration, con
   const bool is_free = lacks_key(seen, layout::owner(id.name)) && !is_name_of_windows(id.name);
   if (is_free) store.expect_create(layout::owner(id.name));
   if (is_new && is_free) expect_run();
-  const Result<std::string> owner = claim_name(store, id.name, who);
-  if (!owner) return fail(owner.error());
-  if (const Result<> is_open = check_no_windows(store, id.name); !is_open) return fail(is_open.error());
-  if (is_new && !is_free) expect_run();  // Nothing is written under a name that is known to be another's.
-
-  const Result<uint64_t> sequence = next_sequence(store, id, seen.entries);
+  Result<std::string> owner;
+  Result<uint64_t> sequence;
+  const Result<> claimed = store.overlap(2, [&](size_t index) -> Result<> {
+    if (index == 1) {
+      sequence = next_sequence(store, id, seen.entries);
+      return {};
+    }
+    owner = claim_name(store, id.name, who);
+    return owner.and_then([&](const std::string& /*user*/) { return check_no_windows(store, id.name); })
+        .map([&] {
+          if (is_new && !is_free)
+            expect_run();  // No run is begun under a name that is known to be another's.
+        });
+  });
+  if (!claimed) return fail(claimed.error());
   if (!sequence) return fail(sequence.error());
   // The clock puts it after runs that have been moved out of the store, and tells it from one of its name.
   const RunInfo mine{declaration, *owner, std::max(*sequence, static_cast<uint64_t>(unix_ms))};
