@@ -11,7 +11,9 @@ the user was still over the quota.
 
 A user who opened, closed and deleted runs in a loop then left up to 4 MiB each time. So `rm --all` replaces a declaration's long attributes with their digest (`test_deleted_runs_leave_no_more_than_the_quota`).
 
-**Still open** in a bucket or shards, where a late write of that file could land on a new run of the same name. The rest of a declaration stays in any store, and so do a living run's digests and receipts. A resend cannot be answered without its digest, so counting those would stop every run with `keep_last` in the end.
+In a bucket or shards it does so only for a run that has [a folder for its uid](../one-layout.md), since a late write could otherwise land on a new run of the same name.
+
+**Still open.** The rest of a declaration stays in any store, and so do a living run's digests and receipts. A resend cannot be answered without its digest, so counting those would stop every run with `keep_last` in the end.
 
 **Test.** `test_opening_runs_does_not_pass_a_quota` in `tests/usage/test_quota_edges.py`.
 

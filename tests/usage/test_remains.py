@@ -5,7 +5,6 @@ import pytest
 
 import tidepool
 from support.bucket import serve_bucket
-from support.bucket import serve_bucket
 from support.layout import RunPaths
 from support.processes import wait_until
 from support.sized_runs import KIB, MIB, steps_of, write_step
