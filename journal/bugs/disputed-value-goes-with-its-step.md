@@ -2,9 +2,9 @@
 
 **Found** by a tester of new fixes. One writer was ahead, and gave a long attribute in steps 0 and 6 to 8. Another gave a different value in step 0, which then expired. Steps 6 to 8 were published without it, and the job was told.
 
-**Cause.** A writer [only names](repeated-attributes-filled-the-store.md) a long value that it has sent before. A disputed value is only in its step's packs, which deletion takes.
+**Cause.** A writer [only named](repeated-attributes-filled-the-store.md) a long value that it had sent before. A disputed value was only in its step's packs, which deletion takes.
 
-**Still open.** Nothing was built. `test_a_repeated_attribute_outlasts_the_deletion_of_its_dispute` is expected to fail.
+**Fix.** Writers [always send their values](../attributes-stand-alone.md). The test is `test_a_repeated_attribute_outlasts_the_deletion_of_its_dispute`.
 
 | Considered | Why not |
 |---|---|

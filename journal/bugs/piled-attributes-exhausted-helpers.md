@@ -18,5 +18,5 @@ So windows wait, and replaced values stay, once those take 64 MiB: 1.6 million t
 
 A tester of that fix found two faults in it. Layers were still merged by the sizes of their files, so a replaced list could stay in each, and windows stopped at 25 MiB. They now merge by memory too (`WholeStepFiles.NorDoesAListThatIsReplacedBetweenLongTexts`).
 
-**Still open.** Once a run's attributes take over 32 MiB of memory, values that are replaced in turn can stay, and a reader loads them all. The fix brought that within reach of three lists of 500,000 texts. A higher limit would only move it.
-`WholeStepFiles.ExpectedFailureNorDoThreeLongListsThatAreReplacedInTurn` is expected to fail.
+Once a run's attributes took over 32 MiB of memory, values that were replaced in turn could still stay, and a reader loaded them all. [Long values now have files of their own](../attributes-stand-alone.md), so merges move none and readers load only those that hold.
+The limits on merging remain for short ones. The test is `WholeStepFiles.NorDoThreeLongListsThatAreReplacedInTurn`.

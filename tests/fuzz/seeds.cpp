@@ -55,9 +55,11 @@ int main(int count, char** arguments) {
   write("pack", contents(tiny.pack[0]));
   const IndexDraft& index = tiny.draft.index;
   char form = 0;  // See whole_step_fuzz.cpp.
-  for (const Buffer& envelope : {index.places[0][0], index.places[0][1], index.places[0].at(2), tiny.pack[1],
-                                 encode_manifest(tiny.draft.manifest),
-                                 wrap(FileKind::kAttributes, AttributeChanges{{1}, index.attributes})})
+  for (const Buffer& envelope :
+       {index.places[0][0], index.places[0][1], index.places[0].at(2), tiny.pack[1],
+        encode_manifest(tiny.draft.manifest),
+        encode_attribute_layer({{1}, {{{"", "a"}, Attribute{.text = "b"}}, {{"u", "c"}, ValueFile{}}}}),
+        wrap(FileKind::kAttributeValue, Attribute{.text = "b"})})
     write("whole_step", form++ + contents(envelope));
   write("envelope", encode_manifest(sample_manifest()).text());
   write("upkeep", serialize(UpkeepNote{{"jet", "0"}, 9, {{4, {2, RunId{"jet.over4", "0"}}}}, true, 8, 3}));

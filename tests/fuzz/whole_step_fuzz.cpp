@@ -49,7 +49,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     if (const auto manifest = decode_manifest(step.run, input(FileKind::kManifest).span()))
       read_sections(*manifest, step.index);
   } else if (data[0] == 5) {
-    std::ignore = decode_attribute_changes(9, input(FileKind::kAttributes).span());
+    std::ignore = decode_attribute_layer(9, input(FileKind::kAttributes).span());
+    std::ignore = decode_attribute_value({"", "a"}, {.digest = digest_of_attribute({.text = "b"})},
+                                         input(FileKind::kAttributeValue).span());
   } else {
     read_with_envelope(step, data[0] % 3, input(FileKind::kStepIndex));
   }

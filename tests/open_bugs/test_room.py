@@ -5,11 +5,8 @@ import pytest
 import tidepool
 from faults.test_space import await_full_store, small_disk
 from open_bugs.expecting import expect, expect_soon, open_bug
-from support.layout import RunPaths
 from support.sized_runs import KIB, MIB, Noise
 from usage.test_quota_edges import fill_quota
-from usage.test_remains import change_an_attribute_in_each_step
-from usage.users import bytes_in
 
 
 @pytest.fixture
@@ -36,12 +33,3 @@ def test_blocks_that_wait_in_one_pool_count_in_another(make_pool, connect):
     within = fill_quota(Noise(connect(first.token("ann")), 2, 128 * KIB))
     more = fill_quota(Noise(connect(second.token("ann")), 2, 128 * KIB, "plume"))
     expect(more <= within / 4, f"{more} blocks were saved after the {within} that reached the quota")
-
-
-@open_bug("a writer may yet name a value that has been replaced")
-def test_the_attributes_of_expired_steps_go(pool, connect):
-    change_an_attribute_in_each_step(pool, connect(pool.file), 1, keep_last=1)
-    pool.down()
-    pool.run("upkeep", "jet")
-    attributes = RunPaths(pool.store, "jet", "0").folder / "attributes"
-    expect(bytes_in(attributes) < 150 * KIB, "the attributes have stayed")

@@ -1,6 +1,5 @@
 // A whole step's way from its parts, through packs and the index, to a reader.
-#include <gtest/gtest-spi.h>
-
+#include <random>
 #include <tidepool/results.hpp>
 
 #include "common/format/layout.hpp"
@@ -152,6 +151,13 @@ TEST_F(WholeStepFiles, TheManifestStandsInForALostOrDoubtfulNumber) {
   EXPECT_EQ(read(reader.run("sim").value(), "f1").value(), sent(1));
 }
 
+uint64_t bytes_of_attributes(Store& store, const RunId& run) {
+  uint64_t bytes = 0;
+  const std::vector<StoreEntry> files = store.list(layout::attribute_folder(run)).value();
+  for (const StoreEntry& file : files) bytes += file.size;
+  return bytes;
+}
+
 TEST_F(WholeStepFiles, AnAttributeThatDoesNotChangeIsStoredOnce) {
   StepAttributes given{{"", {{"namelist", {std::string(100'000, 'x')}}}}};
   for (int64_t step = 0; step < 40; ++step) {
@@ -159,24 +165,26 @@ TEST_F(WholeStepFiles, AnAttributeThatDoesNotChangeIsStoredOnce) {
     ASSERT_TRUE(note_attributes(*store, run.id, 2 * step, given));
     EXPECT_EQ(AttributeHistory(*store, run.id).at(2 * step + 1).value(), given);
   }
-  uint64_t bytes = 0;
-  const auto sizes = list_numbered(*store, layout::attribute_folder(run.id)).value();
-  for (const auto& [step, size] : sizes) bytes += size;
-  EXPECT_LT(bytes, 120'000);
+  EXPECT_LT(bytes_of_attributes(*store, run.id), 120'000);
   AttributeHistory history(*store, run.id);
-  EXPECT_LE(history.stack_at(79)->layers.size(), 7);
+  size_t layers = 0;
+  EXPECT_TRUE(history.walk(79, [&](StepIndex /*step*/, const auto& /*layer*/) { return ++layers > 0; }));
+  EXPECT_LE(layers, 7);
   EXPECT_EQ(history.at(21)->at("").at("count").integers.at(0), 10);
 }
 
 TEST_F(WholeStepFiles, AttributesThatPileUpAreNotMergedWithoutLimit) {
   constexpr StepIndex kSteps = 22;
-  const Attribute log{.reals = std::vector<double>(450'000, 0.1)};
+  constexpr size_t kInAStep = 900;
+  const Attribute log{.reals = std::vector<double>(500, 0.1)};  // Too short for a file of its own.
   for (StepIndex step = 0; step < kSteps; ++step) {
-    ASSERT_TRUE(note_attributes(*store, run.id, step, {{"", {{fmt::format("log{}", step), log}}}}));
+    Attributes logs;
+    for (size_t at = 0; at < kInAStep; ++at) logs[fmt::format("log{}_{}", step, at)] = log;
+    ASSERT_TRUE(note_attributes(*store, run.id, step, {{"", logs}}));
   }
   const auto sizes = list_numbered(*store, layout::attribute_folder(run.id)).value();
   for (const auto& [step, size] : sizes) EXPECT_LE(size, 17 * kMaxAttributeBytes);
-  EXPECT_EQ(AttributeHistory(*store, run.id).at(kSteps).value().at("").size(), kSteps);
+  EXPECT_EQ(AttributeHistory(*store, run.id).at(kSteps).value().at("").size(), kSteps * kInAStep);
 }
 
 TEST_F(WholeStepFiles, NorAreListsThatAreFarSmallerInTheirFiles) {
@@ -186,8 +194,8 @@ TEST_F(WholeStepFiles, NorAreListsThatAreFarSmallerInTheirFiles) {
     ASSERT_TRUE(note_attributes(*store, run.id, step, {{"", {{fmt::format("flags{}", step), flags}}}}));
   size_t lists = 0;
   ASSERT_TRUE(AttributeHistory(*store, run.id).walk(kSteps, [&](StepIndex /*step*/, const auto& layer) {
-    EXPECT_LE(layer->attributes.at("").size(), 4);
-    lists += layer->attributes.at("").size();
+    EXPECT_LT(memory_of(layer->entries), 4096);
+    lists += layer->entries.size();
     return true;
   }));
   EXPECT_EQ(lists, kSteps);
@@ -220,14 +228,45 @@ TEST_F(WholeStepFiles, NorDoesAListThatIsReplacedBetweenLongTexts) {
   EXPECT_TRUE(AttributeHistory(*store, run.id, 12 * kMaxAttributeBytes).at(given.size()));
 }
 
-TEST_F(WholeStepFiles, ExpectedFailureNorDoThreeLongListsThatAreReplacedInTurn) {
+TEST_F(WholeStepFiles, NorDoThreeLongListsThatAreReplacedInTurn) {
   constexpr StepIndex kSteps = 10;
   for (StepIndex step = 0; step < kSteps; ++step) {
     const Attributes given{{fmt::format("flags{}", step % 3), list_starting_with(step)}};
     ASSERT_TRUE(note_attributes(*store, run.id, step, {{"", given}}));
   }
-  const bool is_bounded = AttributeHistory(*store, run.id, 32 * kMaxAttributeBytes).at(kSteps).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_bounded), "is_bounded");
+  EXPECT_TRUE(AttributeHistory(*store, run.id, 12 * kMaxAttributeBytes).at(kSteps));
+}
+
+TEST_F(WholeStepFiles, DeletedStepsTakeNoAttributeOfAKeptOneAndNeverShowAnotherSteps) {
+  constexpr StepIndex kSteps = 60;
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the same steps in each run.
+  std::vector<StepAttributes> held(1);
+  Marks deleted;
+  for (StepIndex step = 0; step < kSteps; ++step) {
+    StepAttributes given;
+    for (size_t count = random() % 3; count > 0; --count) {
+      const std::string name = fmt::format("a{}", random() % 6);
+      const std::string text(random() % 2 == 0 ? 5000 : 1 + random() % 900,
+                             static_cast<char>('a' + random() % 3));
+      held.back()[""][name] = given[""][name] = {.text = text};
+    }
+    ASSERT_TRUE(note_attributes(*store, run.id, step, given));
+    ASSERT_TRUE(store->put(layout::manifest(run.id, step), {}));
+    const StepIndex from = random() % (step + 1);
+    const StepRange gone{from, std::min<StepIndex>(step + 1, from + 1 + random() % 2)};
+    deleted.add({&gone, 1});
+    ASSERT_TRUE(mark_deleted(*store, run.id, gone) && prune_attributes(*store, run.id, {&gone, 1}));
+    for (StepIndex earlier = 0; earlier <= step; ++earlier) {
+      const Result<StepAttributes> found = AttributeHistory(*store, run.id).at(earlier);
+      ASSERT_TRUE(found ? *found == held[earlier] : deleted.cover(earlier) && earlier < step)
+          << earlier << " at " << step;
+    }
+    held.push_back(held.back());
+  }
+  const StepRange all{0, kSteps};
+  ASSERT_TRUE(mark_deleted(*store, run.id, all) && prune_attributes(*store, run.id, {&all, 1}));
+  EXPECT_EQ(AttributeHistory(*store, run.id).at(kSteps).value(), held.back());
+  EXPECT_LT(bytes_of_attributes(*store, run.id), 6 * 5100 + 4000);
 }
 
 TEST_F(WholeStepFiles, ALostChangeDoesNotBringTheOlderValueBack) {

@@ -40,12 +40,17 @@ Result<> check_attribute(const std::string& name, const Attribute& attribute) {
 
 }  // namespace
 
+size_t size_in_bytes(const Attributes::value_type& named) {
+  const auto& [name, attribute] = named;
+  size_t bytes =
+      name.size() + attribute.text.size() + 8 * (attribute.integers.size() + attribute.reals.size());
+  for (const std::string& text : attribute.texts) bytes += 8 + text.size();
+  return bytes;
+}
+
 size_t size_in_bytes(const Attributes& attributes) {
   size_t bytes = 0;
-  for (const auto& [name, attribute] : attributes) {
-    bytes += name.size() + attribute.text.size() + 8 * (attribute.integers.size() + attribute.reals.size());
-    for (const std::string& text : attribute.texts) bytes += 8 + text.size();
-  }
+  for (const auto& attribute : attributes) bytes += size_in_bytes(attribute);
   return bytes;
 }
 

@@ -36,6 +36,7 @@ inline std::string text_in(const Attributes& attributes, const std::string& name
 
 // What counts towards kMaxAttributeBytes: the names, the text and eight bytes for each entry of a list.
 size_t size_in_bytes(const Attributes& attributes);
+size_t size_in_bytes(const Attributes::value_type& named);
 
 // kInvalid names an attribute that readers or exports could not show as it is.
 Result<> check_attributes(const Attributes& attributes);

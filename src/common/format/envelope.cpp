@@ -30,6 +30,7 @@ const char* kind_name(uint16_t kind) {
   if (kind == static_cast<uint16_t>(FileKind::kPartSum)) return "sum of parts";
   if (kind == static_cast<uint16_t>(FileKind::kStepIndex)) return "step's index";
   if (kind == static_cast<uint16_t>(FileKind::kAttributes)) return "file of attributes";
+  if (kind == static_cast<uint16_t>(FileKind::kAttributeValue)) return "value of an attribute";
   constexpr std::array kNames{
       "file of an unknown kind", "declaration",       "record",      "pack", "manifest", "ledger entry",
       "ledger snapshot",         "note of ownership", "shard marker"};
@@ -43,11 +44,11 @@ uint16_t newest_version(FileKind kind) {
       return 5;
     case FileKind::kStripe:
     case FileKind::kEpoch:
+    case FileKind::kAttributes:
       return 3;
     case FileKind::kRecord:
     case FileKind::kPackIndex:
     case FileKind::kManifest:
-    case FileKind::kAttributes:
       return 2;
     default:
       return 1;

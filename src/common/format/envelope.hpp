@@ -29,6 +29,7 @@ enum class FileKind : uint8_t {
   kPartSum = 24,
   kStepIndex = 25,
   kAttributes = 26,
+  kAttributeValue = 27,
   kStepDigests = 29,  // Of earlier releases, and only of steps that the pool deleted.
   kUpkeepNote = 30,
   kExpiry = 31,

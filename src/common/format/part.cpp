@@ -166,7 +166,7 @@ Result<uint64_t> measure_part_table(PartTable& table) {
       return fail(Code::kInvalid, "a part has at most {} arrays and {} bytes", kMaxArraysInAPart,
                   kMaxPartBytes);
   }
-  if (table.repeated.size() > kMaxAttributeBytes / kLeastRepeatedBytes)
+  if (table.repeated.size() > kMaxAttributeBytes / kLeastLongAttributeBytes)
     return fail(Code::kInvalid, "a part repeats too many attributes");
   for (const auto& [name, repeated] : table.repeated) {
     if ((!name.first.empty() && !check_name("a name", name.first)) || !check_name("a name", name.second))

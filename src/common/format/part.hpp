@@ -19,7 +19,7 @@ constexpr size_t kMaxTextBytes = size_t{4} << 20;
 constexpr uint32_t kMaxLevels = 64;
 constexpr size_t kMaxFieldsInAStep = 4096;
 constexpr size_t kMaxArraysInAStep = size_t{1} << 24;
-constexpr size_t kLeastRepeatedBytes = 256;  // A shorter attribute is sent whenever it is given.
+constexpr size_t kLeastLongAttributeBytes = 256;
 constexpr uint64_t kMaxRows = uint64_t{1} << 48;
 
 enum class ArrayKind : uint8_t {
@@ -68,7 +68,7 @@ using StepAttributes = std::map<std::string, Attributes>;
 
 using AttributeName = std::pair<std::string, std::string>;  // Its field's, and its own.
 
-// Stands for a long value that its writer has sent with an earlier step.
+// Stands for a long value that a writer of an earlier release had sent with an earlier step.
 struct RepeatedAttribute {
   Digest digest;
   StepIndex sent = 0;

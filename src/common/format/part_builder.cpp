@@ -35,6 +35,10 @@ Result<> check_agreement(ArrayGroup group) {
   return {};
 }
 
+bool is_long(const Attributes::value_type& attribute) {
+  return size_in_bytes(attribute) >= kLeastLongAttributeBytes;
+}
+
 struct RawChunk {
   Extent extent;
   Buffer values;
@@ -59,8 +63,8 @@ class PartMaker {
     return measure_part_table(table_).map([&](uint64_t bytes) {
       raw_bytes_ = bytes;
       digests_.push_back(digest_of(bytes_of(serialize(table_))));
-      table_.repeated = contents.repeated;
-      for (const auto& [name, repeated] : table_.repeated) table_.attributes[name.first].erase(name.second);
+      if (!contents.leaves_out_long_ones) return;
+      for (auto& [owner, attributes] : table_.attributes) std::erase_if(attributes, is_long);
     });
   }
 
@@ -171,6 +175,25 @@ Result<Record> build_part(const PartPlace& place, const PartContents& contents) 
   const codec::DefaultFloatMode float_mode;
   PartMaker maker;
   return maker.describe(contents).and_then([&] { return maker.encode(place); });
+}
+
+bool are_sent_apart(const StepAttributes& attributes) {
+  constexpr size_t kLeastBytesApart = 4096;  // Fewer are not worth a request and a file.
+  size_t bytes = 0;
+  for (const auto& [owner, named] : attributes) {
+    for (const auto& attribute : named) bytes += is_long(attribute) ? size_in_bytes(attribute) : 0;
+  }
+  return bytes >= kLeastBytesApart;
+}
+
+StepAttributes long_ones_among(StepAttributes attributes) {
+  for (auto& [owner, named] : attributes) std::erase_if(named, std::not_fn(is_long));
+  std::erase_if(attributes, [](const auto& one) { return one.second.empty(); });
+  return attributes;
+}
+
+void name_part_of_attributes(Record& ending, const Digest& part) {
+  ending.header.part->earlier.push_back({part});
 }
 
 void make_ending(Record& last, std::span<const Digest> earlier, const StepLabel& label) {

@@ -24,7 +24,7 @@ struct PartContents {
   std::vector<PartArray> arrays;
   // All that the writer gave with this step. Those in a PartArray's field are not sent.
   StepAttributes attributes;
-  RepeatedAttributes repeated;  // Of those, the ones to leave out. The digest does not depend on it.
+  bool leaves_out_long_ones = false;  // The digest does not depend on it.
 };
 
 struct PartPlace {
@@ -40,7 +40,15 @@ struct PartPlace {
 // field or on a scalar.
 Result<Record> build_part(const PartPlace& place, const PartContents& contents);
 
+// A value would be stored with every writer's cells, in each step that gives it. So if a step's long
+// attributes are many bytes, they travel in a part of their own. That has the ending's `n`, and is the last
+// that it names.
+bool are_sent_apart(const StepAttributes& attributes);
+StepAttributes long_ones_among(StepAttributes attributes);
+
 // Makes the step's last part its ending. `earlier` has the digest of each part before it, in order. Cheap.
 void make_ending(Record& last, std::span<const Digest> earlier, const StepLabel& label);
+// The ending's digest stays as it is, since it covers those attributes already.
+void name_part_of_attributes(Record& ending, const Digest& part);
 
 }  // namespace tp

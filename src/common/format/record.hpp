@@ -82,4 +82,10 @@ Result<> check_body(const RecordHeader& header, const Buffers& body);
 // Checks the header and every chunk's checksum. kCorrupt otherwise. The body is a slice of `bytes`.
 Result<Record> decode_record(const Buffer& bytes);
 
+// Whether it is a part that only carries a step's long attributes (common/format/part_builder.hpp). Nothing
+// reads it once the step is published, so it is packed apart from the cells.
+inline bool has_only_attributes(const RecordHeader& header) {
+  return header.part && header.part->raw_bytes == 0 && !is_ending(header.slot);
+}
+
 }  // namespace tp

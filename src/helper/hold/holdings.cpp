@@ -54,6 +54,7 @@ std::pair<HeldRef, bool> Holdings::emplace(const Record& record, uint64_t encode
   const uint64_t header_memory = memory_of(record.header);
   held = std::make_shared<Held>(Held{step, version, std::max(encoded_size, kLeastRecordBytes), header_memory,
                                      encoded_size + header_memory, node_.loop.now(), encoded_size});
+  held->has_only_attributes = has_only_attributes(record.header);
   ++count_;
   held_bytes_ += held->size;
   held_by_run_[step.run] += held->size;

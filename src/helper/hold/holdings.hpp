@@ -53,9 +53,10 @@ struct Held {
   // replace them. The last one could be on the disk of another of its records.
   bool stays_copied = false;
   Holders leavers;  // Partners that drain, and have asked this helper to replace their copies or parity.
-  uint32_t times_counted_on = 0;  // By others than the one who first brought it here.
-  bool is_repair = false;         // A helper has brought it here, after its sender had placed it.
-  bool is_in_a_pack = false;      // That is being written.
+  uint32_t times_counted_on = 0;     // By others than the one who first brought it here.
+  bool is_repair = false;            // A helper has brought it here, after its sender had placed it.
+  bool is_in_a_pack = false;         // That is being written.
+  bool has_only_attributes = false;  // Such records share no pack with others.
 
   // Only then may others count on it.
   [[nodiscard]] bool is_on_disk() const { return entry && !is_unsound; }

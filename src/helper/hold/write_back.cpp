@@ -319,11 +319,16 @@ std::vector<HeldRef> WriteBack::next_pack(const StepName& step, Pending& pending
   uint64_t read_back_bytes = 0;
   uint64_t index_bytes = 0;
   const uint64_t most_read_back = most_read_back_bytes(blocks_in(node_, step));
+  std::vector<HeldRef> unlike;
   const uint64_t most_bytes = std::min(kMostPackBytes, room_on_link());
   while (!pending.queue.empty() && bytes < most_bytes && read_back_bytes < most_read_back &&
          index_bytes < kMostIndexBytes) {
     const HeldRef held = std::move(pending.queue.front());
     pending.queue.pop_front();
+    if (!mine.empty() && held->has_only_attributes != mine.front()->has_only_attributes) {
+      unlike.push_back(held);
+      continue;
+    }
     pending.bytes -= held->size;
     if (std::exchange(held->counts_to_pack, false)) pending.first_copy_bytes -= held->packed_size;
     if (is_gone(held)) continue;
@@ -332,6 +337,7 @@ std::vector<HeldRef> WriteBack::next_pack(const StepName& step, Pending& pending
     if (!held->cached) read_back_bytes += held->memory;
     mine.push_back(held);
   }
+  pending.queue.insert(pending.queue.begin(), unlike.begin(), unlike.end());
   if (pending.queue.empty()) {
     pending.due = Instant::max();
     pending.whole = pending.urgent = pending.awaited = false;

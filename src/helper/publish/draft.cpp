@@ -247,8 +247,12 @@ Result<StepDraft> draft_whole_step(const Declaration& declaration, StepIndex ste
   if (draft.fault) return draft;
 
   Manifest& manifest = draft.manifest;
-  for (const auto& pack : sum.packs) manifest.files.push_back(pack->file);
-  manifest.whole = {number_in(endings.front().entry.header.digest), static_cast<uint32_t>(sum.packs.size())};
+  // The last packs may have only attributes. The manifest does not name those, so they go once it is there.
+  std::span packs = sum.packs;
+  while (packs.back()->has_only_attributes() && packs.back()->sum.forms.empty())
+    packs = packs.first(packs.size() - 1);
+  for (const auto& pack : packs) manifest.files.push_back(pack->file);
+  manifest.whole = {number_in(endings.front().entry.header.digest), static_cast<uint32_t>(packs.size())};
   manifest.files.emplace_back();
   draft.index.described.id = declaration.id;
   for (const PackedRecord& ending : endings) draft.index.endings.push_back(ending.entry.header.digest);

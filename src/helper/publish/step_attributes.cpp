@@ -2,6 +2,7 @@
 
 #include "common/format/missing_value.hpp"
 #include "common/store/lasting_attributes.hpp"
+#include "helper/publish/repeated_attributes.hpp"
 #include "helper/publish/step_marks.hpp"
 
 namespace tp {
@@ -9,9 +10,7 @@ namespace {
 
 // A damaged file of attributes must not keep later steps from being published.
 Result<FieldMarks> read_lasting_marks(Store& store, const RunId& run, StepIndex steps) {
-  const auto is_mark = [](const std::string& /*owner*/, const std::string& name) {
-    return name == kMissingValue;
-  };
+  const auto is_mark = [](const AttributeName& name) { return name.second == kMissingValue; };
   return AttributeHistory(store, run).intact_at(steps - 1, is_mark).map(marks_among);
 }
 

@@ -125,7 +125,8 @@ void StepSum::add(SummedPack pack) {
       add_attributes(*this, owned->seat(given.part), owner, std::move(named));
     for (const auto& [name, stand_in] : given.repeated) {
       if (attribute_bytes > kMaxAttributeBytes) break;
-      if (attribute_sizes.emplace(name, kLeastRepeatedBytes).second) attribute_bytes += kLeastRepeatedBytes;
+      if (attribute_sizes.emplace(name, kLeastLongAttributeBytes).second)
+        attribute_bytes += kLeastLongAttributeBytes;
       attributes[name].add({owned->seat(given.part), {stand_in}}, agree_on_attribute);
     }
   }

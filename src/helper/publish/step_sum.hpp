@@ -14,6 +14,10 @@ struct SummedPack {
   std::map<uint32_t, const PackEntry*> parts;  // By their positions in it.
   PartSum sum;                                 // Once added, it has no fields or attributes.
 
+  [[nodiscard]] bool has_only_attributes() const {
+    return std::ranges::all_of(parts,
+                               [](const auto& part) { return tp::has_only_attributes(part.second->header); });
+  }
   [[nodiscard]] uint32_t seat(uint32_t part) const { return seat_of(parts.at(part)->header.slot); }
 };
 
@@ -50,7 +54,7 @@ struct FieldKind {
 
 struct AttributeWord {
   RepeatedAttribute stand_in;
-  std::optional<Attribute> value;  // Unless every writer that gives it has left it out.
+  std::optional<Attribute> value;  // Unless every writer, of an earlier release, has only named it.
 };
 
 // One field on one level, over all packs.

@@ -125,6 +125,7 @@ Task<Result<StepDraft>> read_whole_step(Node& node, RunRef run, StepIndex step,
   }
   std::vector<SummedPack>& packs = gathering->packs;
   for (auto& [file, entries] : by_file) packs.push_back({file, std::move(entries)});
+  std::ranges::stable_partition(packs, std::not_fn(&SummedPack::has_only_attributes));
   std::deque<std::pair<Inbox<Result<SummedPack>>, uint64_t>> reading;
   uint64_t bytes_in_use = 0;
   for (auto next = packs.begin(); next != packs.end() || !reading.empty(); reading.pop_front()) {

@@ -124,9 +124,16 @@ Result<PartJob> SeatSteps::cut_ending(const AttemptRef& attempt) {
   attempt->marks = attempt->catalog->given_marks();
   attempt->raw_ending_bytes = attempt->cutter.held_bytes() + attempt->catalog->attribute_bytes();
   if (!attempt->cutter.has_values()) unasked_bytes_ += SlabCache::capacity_for(attempt->raw_ending_bytes);
-  SentAttributes::Sorted sorted = sent_.sort(attempt->index, attempt->catalog->attributes());
-  attempt->long_attributes = std::move(sorted.fresh);
-  return PartJob{attempt, std::move(attempt->catalog), attempt->cutter.cut(), {}, std::move(sorted.repeated)};
+  return PartJob{attempt, std::move(attempt->catalog), attempt->cutter.cut()};
+}
+
+std::optional<PartJob> SeatSteps::cut_attributes(const PartJob& ending, pid_t thread) {
+  const uint32_t n = ending.raw.n;
+  if (n + 1 >= kMaxPartsOfASeat || !are_sent_apart(ending.catalog->attributes())) return std::nullopt;
+  ending.attempt->is_pinned = true;
+  const Backlog::Ticket ticket =
+      add_to_backlog(ending.attempt, part_slot(seat_, n), ending.catalog->attribute_bytes(), thread);
+  return PartJob{ending.attempt, ending.catalog, {.n = n}, ticket, true};
 }
 
 void SeatSteps::queue(const AttemptRef& attempt, pid_t thread) {
@@ -152,7 +159,8 @@ void SeatSteps::built(const PartJob& job, Result<OutgoingBlock> part) {
   if (part) address(attempt, *part);
   if (ticket) backlog_.prepared(*ticket, part);
   if (!part) return give_up(job.attempt, part.error());
-  if (job.ticket) attempt.digests.push_back(part->digest);
+  if (job.is_of_attributes) attempt.part_of_attributes = part->digest;
+  if (job.ticket && !job.is_of_attributes) attempt.digests.push_back(part->digest);
   if (!ticket) attempt.ending = std::move(*part);
 }
 
@@ -214,7 +222,6 @@ void SeatSteps::ended(const AttemptRef& attempt, const Result<SendReport>& answe
 
 void SeatSteps::save(const AttemptRef& attempt, const SendReport& report) {
   is_overtaken_ |= report.is_elsewhere;
-  if (!report.is_elsewhere && !attempt->is_resend) sent_.note(attempt->index, attempt->long_attributes);
   attempt->state = AttemptState::kSaved;
   pass(*attempt);
   unsaved_.erase(attempt->serial);

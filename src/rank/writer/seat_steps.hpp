@@ -5,7 +5,6 @@
 #include "common/protocol/find_step.hpp"
 #include "rank/writer/backlog.hpp"
 #include "rank/writer/cutter.hpp"
-#include "rank/writer/sent_attributes.hpp"
 
 namespace tp {
 
@@ -38,9 +37,9 @@ struct StepAttempt {
   std::optional<Backlog::Ticket> ending_ticket;
   std::vector<Digest> digests;  // Of the earlier parts that are built.
   size_t raw_ending_bytes = 0;
-  std::optional<OutgoingBlock> ending;  // Once it is built, until it is queued.
-  StepAttributes marks;                 // Those that it gives, once it has all its parts.
-  RepeatedAttributes long_attributes;   // Likewise, of those that it sends in full.
+  std::optional<OutgoingBlock> ending;       // Once it is built, until it is queued.
+  StepAttributes marks;                      // Those that it gives, once it has all its parts.
+  std::optional<Digest> part_of_attributes;  // Once it is built, if the step has one.
 
   [[nodiscard]] bool is_settled() const { return state >= State::kSaved; }
 };
@@ -53,7 +52,7 @@ struct PartJob {
   std::shared_ptr<StepCatalog> catalog;
   RawPart raw;
   std::optional<Backlog::Ticket> ticket;  // An ending has none.
-  RepeatedAttributes repeated;
+  bool is_of_attributes = false;
 };
 
 class SeatSteps {
@@ -74,9 +73,6 @@ class SeatSteps {
   // counted from it could not move. False if nothing has changed.
   bool pass_resends(const SeatPlace& place);
 
-  // The step is published without something that its writers disagree on.
-  void note_dispute(StepIndex step) { sent_.forget(step); }
-
   // Only arrays ask for room in the buffer, so a long row of steps without any must do so too.
   [[nodiscard]] bool must_ask_for_room() const { return unasked_bytes_ > kMaxAttributeBytes; }
   void note_room() { unasked_bytes_ = 0; }
@@ -94,6 +90,8 @@ class SeatSteps {
   // These two require an open attempt.
   PartJob cut_part(const AttemptRef& attempt, pid_t thread);
   Result<PartJob> cut_ending(const AttemptRef& attempt);
+  // If the ending's long attributes travel apart. It must be built before the ending.
+  std::optional<PartJob> cut_attributes(const PartJob& ending, pid_t thread);
   // Leaves a held attempt to the backlog.
   void queue(const AttemptRef& attempt, pid_t thread);
   void built(const PartJob& job, Result<OutgoingBlock> part);
@@ -137,7 +135,6 @@ class SeatSteps {
   std::map<uint64_t, AttemptRef> unsaved_;
   std::map<Backlog::Ticket, AttemptRef> by_ticket_;
   LastingMarks marks_;
-  SentAttributes sent_;
 };
 
 }  // namespace tp

@@ -29,12 +29,6 @@ std::string Writer::Run::describe_unsaved() const {
   return backlog.empty() ? "" : backlog.describe_unsaved() + watch.cause();
 }
 
-void Writer::Run::note_disputes(const std::set<StepRemark>& remarks) {
-  for (const StepRemark& remark : remarks) {
-    for (auto& [seat, steps] : seats) steps.note_dispute(remark.step);
-  }
-}
-
 Result<> Writer::Run::take_failure() {
   Result<> wrong = watch.take_failure();
   Result<> lost = backlog.take_failure();
@@ -142,7 +136,6 @@ void Writer::ask_about(Run& run, Lock lock) {
                     Lock answering(mutex_);
                     if (closed_) return;
                     const bool asleep = run.watch.answered(question, answer, now());
-                    if (answer) run.note_disputes(answer->remarks);
                     attend(run, std::move(answering));
                     if (asleep) reopen(run);
                   });

@@ -54,7 +54,6 @@ class Writer {
     Run(Declaration declared, Session::RunHandle opened, Launch launched);
     // The puts that have failed, and what is wrong with the run, unless that has been taken already.
     Result<> take_failure();
-    void note_disputes(const std::set<StepRemark>& remarks);
     [[nodiscard]] std::string describe_unsaved() const;
     // Why its puts wait in vain, unless the pool would take one of them.
     [[nodiscard]] std::optional<Error> dead_end() const;

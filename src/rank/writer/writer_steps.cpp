@@ -225,7 +225,10 @@ Result<AttemptRef> Writer::stop_taking(Seated seat, uint64_t serial) {
   if (attempt && !*attempt) return attempt;
   if (closed_) return closed();
   if (!attempt || (*attempt)->state != StepAttempt::State::kOpen) return attempt;
+  if (are_sent_apart((*attempt)->catalog->attributes())) catch_up(seat, **attempt);
   return seat.steps->cut_ending(*attempt).map([&](PartJob job) {
+    if (std::optional<PartJob> apart = seat.steps->cut_attributes(job, gettid()))
+      build_later(seat, std::move(*apart));
     build_later(seat, std::move(job));
     return *attempt;
   });
@@ -316,10 +319,12 @@ void Writer::build_next_part(Lock lock) {
   // Only this thread writes the attempt's digests, and nobody reads them before its ending is built.
   Result<OutgoingBlock> part;
   try {
-    PartContents contents{std::move(job.raw.arrays), {}, std::move(job.repeated)};
+    PartContents contents{std::move(job.raw.arrays), {}, attempt.part_of_attributes.has_value()};
+    if (job.is_of_attributes) contents.attributes = long_ones_among(job.catalog->attributes());
     if (is_last) contents.attributes = job.catalog->take_attributes();
     part = build_part(place, contents).map([&](Record record) {
       if (is_last) make_ending(record, attempt.digests, attempt.label);
+      if (attempt.part_of_attributes) name_part_of_attributes(record, *attempt.part_of_attributes);
       return outgoing_part(record);
     });
   } catch (const std::exception& error) {

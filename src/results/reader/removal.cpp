@@ -3,6 +3,7 @@
 #include "common/format/layout.hpp"
 #include "common/store/ballast.hpp"
 #include "common/store/keys.hpp"
+#include "common/store/lasting_attributes.hpp"
 #include "common/store/manifest_marks.hpp"
 #include "common/store/step_digests.hpp"
 #include "common/store/upkeep_files.hpp"
@@ -40,11 +41,17 @@ Result<> remove_files(const Run& run, const StepRange& steps, Removed& removed,
   return {};
 }
 
+// An attribute's value has its step's index in its name too.
+bool is_numbered(const std::string& name) {
+  const std::optional<AttributeFile> file = attribute_file_named(name);
+  return file && file->kind != AttributeFile::Kind::kWitness;
+}
+
 Result<> remove_numbered(const Run& run, const std::string& folder, Removed& removed) {
   const Result<std::vector<StoreEntry>> files = run.store().list(folder);
   if (!files) return fail(files.error());
   for (const auto& [name, size, is_folder] : *files) {
-    if (is_folder || !layout::number_in(name)) continue;
+    if (is_folder || !is_numbered(name)) continue;
     if (Result<> done = run.store().remove(fmt::format("{}/{}", folder, name)); !done) return done;
     removed.bytes += size;
   }
@@ -227,6 +234,15 @@ Result<> abridge_declaration(const Run& run) {
   });
 }
 
+// In a run of an earlier release, a step that is not yet published may name any earlier step's value.
+Result<Removed> with_attributes_pruned(const Run& run, std::span<const StepRange> steps, Removed removed) {
+  if (run.declaration().writers == 0 || !run.id().uid.has_own_folder()) return removed;
+  return prune_attributes(run.store(), run.id(), steps).map([&](uint64_t bytes) {
+    removed.bytes += bytes;
+    return removed;
+  });
+}
+
 }  // namespace
 
 Result<Removed> remove_steps(const Run& run, int64_t before, StepIndex published) {
@@ -238,7 +254,9 @@ Result<Removed> remove_steps(const Run& run, int64_t before, StepIndex published
   if (!kept) return fail(kept.error());
   const StepRange steps{*unneeded, std::min<StepIndex>({*kept, listed->size(), published})};
   Removed removed{.kept_first = steps.to > 0 && steps.from > 0};
-  return remove(run, *listed, steps, removed, Resends::kAreAnswered).map([&] { return removed; });
+  return remove(run, *listed, steps, removed, Resends::kAreAnswered).and_then([&] {
+    return with_attributes_pruned(run, {&steps, 1}, removed);
+  });
 }
 
 Result<Removed> remove_published(const Run& run, std::span<const StepRange> steps, bool are_oldest) {
@@ -259,7 +277,7 @@ Result<Removed> remove_published(const Run& run, std::span<const StepRange> step
     removed.steps += has_tombstone(*sizes, step) ? 0 : 1;
     if (done && !removed.unrecorded) done = remove_files(run.store(), run.id(), step, removed);
   }
-  return done.map([&] { return removed; });
+  return done.and_then([&] { return with_attributes_pruned(run, steps, removed); });
 }
 
 Result<Removed> remove_stored_so_far(const Run& run) {
@@ -316,8 +334,7 @@ Result<bool> has_remains(const Run& run) {
   folders->push_back(layout::steps_folder(run.id()));
   for (const std::string& folder : *folders) {
     Result<bool> has = run.store().list(folder).map([](const std::vector<StoreEntry>& entries) {
-      return std::ranges::any_of(
-          entries, [](const StoreEntry& entry) { return layout::number_in(entry.name).has_value(); });
+      return std::ranges::any_of(entries, [](const StoreEntry& entry) { return is_numbered(entry.name); });
     });
     if (has != false) return has;
   }

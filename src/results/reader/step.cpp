@@ -24,9 +24,11 @@ int64_t Step::number_of(const Manifest& manifest) const {
 
 Result<Step> Step::with_attributes() const {
   if (!manifest().whole) return *this;
-  return attributes_->at(manifest().step).map([this](const StepAttributes& attributes) {
-    return Step(store_, info_, fields_->with(attributes), attributes_);
-  });
+  const Result<StepAttributes> attributes = attributes_->at(manifest().step);
+  if (attributes) return Step(store_, info_, fields_->with(*attributes), attributes_);
+  if (attributes.error().code != Code::kCorrupt) return fail(attributes.error());
+  const Error cause = explain(manifest(), {Code::kNotFound, {}});  // They may have gone with the step.
+  return fail(cause.code == Code::kCorrupt ? attributes.error() : cause);
 }
 
 Result<std::vector<const FieldResult*>> Step::load(std::span<const uint32_t> ids) const {
