@@ -2,6 +2,7 @@
 
 import os
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ import pytest
 import tidepool
 from faults.conftest import make_drill  # noqa: F401
 from faults.rig.members import FAKETIME
+from support.build import run_program, run_tidepool
 from support.layout import RunPaths
 from support.processes import wait_until
 from support.windows import wait_for_steps
@@ -85,3 +87,35 @@ def test_the_command_has_a_wrong_clock(shared_pool):
     shared_pool.run("upkeep", "young", env=os.environ | dict(
         LD_PRELOAD=str(FAKETIME), FAKETIME="+365d", NO_FAKE_STAT="1", FAKETIME_DONT_FAKE_MONOTONIC="1"))
     assert run.steps() == [0]
+
+
+@pytest.fixture
+def on_lustre(tmp_path):
+    """Variables for a machine that dates the store's files by its own clock, which the test sets."""
+    library, clock = tmp_path / "stamps.so", tmp_path / "clock"
+    run_program("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("client_stamps.c"))
+    clock.write_text("+0\n")
+    return os.environ | dict(LD_PRELOAD=f"{library} {FAKETIME}", FAKETIME_TIMESTAMP_FILE=str(clock),
+                             FAKETIME_NO_CACHE="1", NO_FAKE_STAT="1", FAKETIME_DONT_FAKE_MONOTONIC="1")
+
+
+def test_a_date_that_the_commands_own_clock_stamped_is_no_evidence(shared_pool, on_lustre, tmp_path):
+    [run] = write(shared_pool, ["stamped"], expire_after=MONTH)
+    (tmp_path / "clock").write_text("+365d\n")
+    shared_pool.run("upkeep", "stamped", env=on_lustre)
+    alone = run_tidepool("upkeep", shared_pool.store, "stamped", env=on_lustre, check=False)
+    assert run.steps() == [0]
+    assert alone.returncode and "second machine" in alone.stderr
+
+
+def test_nor_does_it_bear_out_a_jump_of_a_pools_only_clock(make_pool, on_lustre, tmp_path):
+    pool = make_pool(0)
+    pool.run("up", "--helpers", 3, env=on_lustre)
+    [kept] = write(pool, ["kept"], expire_after=MONTH)
+    (tmp_path / "new").write_text("+60d\n")
+    (tmp_path / "new").rename(tmp_path / "clock")
+    time.sleep(2.5)  # Helpers look for a jump each second.
+    pool.run("expire", "kept", "--after", "31d")
+    pool.run("close", "kept")  # It is visited.
+    time.sleep(2)
+    assert kept.steps() == [0]

@@ -57,6 +57,12 @@ struct GetPoolStatus {
   MSGPACK_DEFINE()
 };
 
+struct ReadClock {
+  static constexpr uint16_t kType = 135;
+  using Reply = int64_t;  // Unix ms, by its machine's own clock.
+  MSGPACK_DEFINE()
+};
+
 struct LeftRuns {
   std::vector<RunSummary> runs;
   uint64_t more = 0;      // That were not looked at, to keep the answer quick.

@@ -5,15 +5,41 @@
 #include "front/cli/results_options.hpp"
 #include "helper/upkeep/share.hpp"
 #include "helper/upkeep/visit.hpp"
+#include "operator/admin/admin_client.hpp"
 
 namespace tp::cli::upkeep_command {
 namespace {
 
 constexpr unsigned kMostThreads = 8;  // Each takes up to 150 MiB.
 
-upkeep::TimeOfDay own_time() {
-  return upkeep::agree_on_time({to_ms(std::chrono::system_clock::now().time_since_epoch())});
-}
+// This machine's clock, beside those of the pool's machines if the command was given a pool that answers.
+class Clocks {
+ public:
+  explicit Clocks(const std::string& store) {
+    const Result<PoolFile> pool = read_pool_file(store);
+    if (!pool) return;
+    is_of_local_pool_ = !pool->seeds.empty() && std::ranges::all_of(pool->seeds, upkeep::is_local_pool_at);
+    const int64_t asked = own_unix_ms();
+    const std::map<std::string, int64_t> told = AdminClient(*pool).read_clocks();
+    std::vector<int64_t> leads;
+    for (const auto& [host, unix_ms] : told)
+      leads.push_back(std::clamp<int64_t>(0, unix_ms - own_unix_ms(), unix_ms - asked));
+    // One of them may be this machine, so it does not count beside them.
+    if (!leads.empty()) lead_ = upkeep::agree_on_time(leads);
+  }
+
+  [[nodiscard]] upkeep::TimeOfDay now() const {
+    const int64_t own = own_unix_ms();
+    return {own + std::min<int64_t>(0, lead_.earliest_unix_ms),
+            own + std::max<int64_t>(0, lead_.latest_unix_ms), lead_.clocks, is_of_local_pool_};
+  }
+
+ private:
+  static int64_t own_unix_ms() { return to_ms(std::chrono::system_clock::now().time_since_epoch()); }
+
+  upkeep::TimeOfDay lead_;  // Of the pool's clocks over this machine's.
+  bool is_of_local_pool_ = false;
+};
 
 Result<upkeep::WindowResult> compute(Store& store, const upkeep::WindowPlan& plan) {
   upkeep::WindowResult total;
@@ -28,7 +54,7 @@ Result<upkeep::WindowResult> compute(Store& store, const upkeep::WindowPlan& pla
       .map([&] { return std::move(total); });
 }
 
-Result<> catch_up(const Run& run) {
+Result<> catch_up(const Run& run, const Clocks& clocks) {
   upkeep::VisitReport report{.has_moved = true};
   uint64_t windows = 0;
   uint64_t deleted = 0;
@@ -36,8 +62,8 @@ Result<> catch_up(const Run& run) {
     upkeep::Visit visit(run.store(), note_name(run.id()), run.id());
     visit.begin();
     while (const upkeep::WindowPlan* plan = visit.next_window())
-      visit.publish(compute(run.store(), *plan), own_time());
-    report = visit.end(own_time());
+      visit.publish(compute(run.store(), *plan), clocks.now());
+    report = visit.end(clocks.now());
     windows += report.windows;
     deleted += report.deleted;
   }
@@ -49,7 +75,9 @@ Result<> catch_up(const Run& run) {
 Action define(CLI::App& app) {
   auto options = std::make_shared<RunOptions>();
   options->add_to(app);
-  return [options] { return options->open().and_then(catch_up); };
+  return [options] {
+    return options->open().and_then([&](const Run& run) { return catch_up(run, Clocks(options->store)); });
+  };
 }
 
 const Command kCommand("upkeep", "Publish a run's windows and expire its steps now, with or without a pool",

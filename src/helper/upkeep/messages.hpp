@@ -30,12 +30,6 @@ struct VisitRun {
   MSGPACK_DEFINE(note, run, earlier_tries)
 };
 
-struct ReadClock {
-  static constexpr uint16_t kType = 135;
-  using Reply = int64_t;  // Unix ms, by its machine's own clock.
-  MSGPACK_DEFINE()
-};
-
 struct ComputeShare {
   static constexpr uint16_t kType = 122;
   // With neither, the helper is busy.

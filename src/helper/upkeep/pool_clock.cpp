@@ -1,5 +1,6 @@
 #include "helper/upkeep/pool_clock.hpp"
 
+#include "common/protocol/admin.hpp"
 #include "common/store/store_clock.hpp"
 #include "helper/upkeep/messages.hpp"
 
@@ -16,7 +17,7 @@ int64_t monotonic_ms(Loop& loop) { return to_ms(loop.now().time_since_epoch()); 
 }  // namespace
 
 PoolClock::PoolClock(Node& node) : node_(node), changed_(node.loop) {
-  node_.rpc.serve<ReadClock>(Access::kPoolKey, [this](ReadClock /*request*/, const Caller& caller) {
+  node_.rpc.serve<ReadClock>(Access::kAnyKey, [this](ReadClock /*request*/, const Caller& caller) {
     caller.reply(node_.loop.unix_ms());
   });
   node_.directory.observe([this] {
@@ -40,8 +41,10 @@ TimeOfDay PoolClock::now() const {
   if (origin_)
     time = {from(origin_->earliest_unix_ms), from(origin_->latest_unix_ms),
             is_one_machine_ ? 1 : origin_->clocks};
-  if (time.clocks == 1 && store_origin_)
-    time.latest_unix_ms = std::max(time.latest_unix_ms, from(*store_origin_));
+  time.is_of_local_pool = is_local_pool_at(node_.self.address);
+  if (time.clocks > 1) return time;
+  time.earliest_unix_ms = std::min(time.earliest_unix_ms, from(believed_origin_));
+  time.latest_unix_ms = std::max(time.latest_unix_ms, from(believed_origin_));
   return time;
 }
 
@@ -95,14 +98,16 @@ Task<bool> PoolClock::compare() {
   if (origins.size() > 1) {
     origin_ = agree_on_time(origins);
     is_one_machine_ = is_one_machine;
+    if (!is_one_machine)
+      believed_origin_ = std::clamp(believed_origin_, origin_->earliest_unix_ms, origin_->latest_unix_ms);
   }
   co_return origins.size() > others.size();
 }
 
-// While one machine's clock stands alone. Once the two agree, it asks again only if its own jumps.
+// While one machine's clock stands alone, a jump is believed only once the store's clock bears it out. When
+// they agree, or the store tells no time, it asks again only if its own jumps.
 Task<> PoolClock::watch_store_clock() {
   std::optional<int64_t> checked;
-  store_origin_ = own_origin();  // Until the store answers, a jump is not believed.
   for (Instant next;; co_await joined_.within(kClockTick)) {
     const int64_t own = own_origin();
     const bool has_jumped = !checked || std::abs(own - *checked) >= kLeastJumpMs;
@@ -110,14 +115,14 @@ Task<> PoolClock::watch_store_clock() {
       continue;
     checked = own;
     const int64_t asked = monotonic_ms(node_.loop);
-    const Result<std::optional<int64_t>> read = co_await node_.in_store(Lane::kControl, read_store_clock);
-    if (read) store_origin_.reset();
-    if (read && *read) {
-      store_origin_ = std::clamp(own, **read - monotonic_ms(node_.loop) - kCoarsestTickMs,
-                                 **read - asked + kCoarsestTickMs);
+    const Result<StoreClock> read = co_await node_.in_store(Lane::kControl, read_store_clock);
+    const std::optional<int64_t> told = read ? read->unix_ms : std::nullopt;
+    if (told) {
+      believed_origin_ = std::clamp(own, *told - monotonic_ms(node_.loop) - kCoarsestTickMs,
+                                    *told - asked + kCoarsestTickMs);
     }
     next =
-        read && store_origin_.value_or(own) == own ? Instant::max() : node_.loop.now() + kBetweenComparisons;
+        read && (!told || believed_origin_ == own) ? Instant::max() : node_.loop.now() + kBetweenComparisons;
   }
 }
 

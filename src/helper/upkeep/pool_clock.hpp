@@ -22,9 +22,9 @@ class PoolClock {
   Task<> watch_store_clock();
 
   Node& node_;
-  std::optional<TimeOfDay> origin_;  // When the monotonic clock read zero.
-  bool is_one_machine_ = true;       // Its witnesses are all on its own, whatever their domains.
-  std::optional<int64_t> store_origin_;
+  std::optional<TimeOfDay> origin_;         // When the monotonic clock read zero.
+  bool is_one_machine_ = true;              // Its witnesses are all on its own, whatever their domains.
+  int64_t believed_origin_ = own_origin();  // As a second clock last had it, or else its own at the start.
   size_t domains_ = 0;
   Bell changed_;
   Bell joined_{node_.loop};

@@ -1,6 +1,7 @@
 // The time of day by several machines' clocks, of which any one may be wrong.
 #pragma once
 
+#include "common/env/address.hpp"
 #include "common/store/store.hpp"
 
 namespace tp::upkeep {
@@ -9,7 +10,8 @@ namespace tp::upkeep {
 struct TimeOfDay {
   int64_t earliest_unix_ms = 0;
   int64_t latest_unix_ms = 0;
-  size_t clocks = 1;  // Of different machines.
+  size_t clocks = 1;              // Of different machines.
+  bool is_of_local_pool = false;  // No other machine can be in it, so this one has dated all its steps.
 };
 
 constexpr int64_t kCoarsestTickMs = 2000;  // Stores tell whole seconds, and are asked a little later.
@@ -17,7 +19,10 @@ constexpr int64_t kCoarsestTickMs = 2000;  // Stores tell whole seconds, and are
 // The middle one or two of the readings. There is at least one, and each is from another machine.
 TimeOfDay agree_on_time(std::vector<int64_t> readings);
 
-// If one clock stands alone, the store's is the second. Blocks.
+inline bool is_local_pool_at(const Address& helper) { return host_of(helper).starts_with("127."); }
+
+// If one clock stands alone, the store's is the second. If it tells none, and other machines may have dated
+// its steps, no clock counts and no step has any age. Blocks.
 Result<TimeOfDay> with_a_second_clock(Store& store, const TimeOfDay& time);
 
 }  // namespace tp::upkeep

@@ -317,6 +317,12 @@ VisitReport Visit::end(const TimeOfDay& now) {
   } else if (went_well(rules)) {
     const bool ages = std::ranges::any_of(*rules, [](const Expiry& rule) { return rule.after_seconds > 0; });
     went_well((ages ? with_a_second_clock(store_, now) : now).and_then([&](const TimeOfDay& time) {
+      if (time.clocks == 0) {
+        went_well(Result<>(
+            fail(Code::kUnavailable,
+                 "its steps expire by age only once a second machine tells the time, which this file system "
+                 "does not: run helpers on two machines, and give `upkeep` their pool file")));
+      }
       return thin(*rules, time);
     }));
   }

@@ -258,6 +258,16 @@ std::vector<Result<HelperReport>> AdminClient::helper_reports(const std::vector<
   return ask_each<GetHelperReport>(helpers, patience);
 }
 
+std::map<std::string, int64_t> AdminClient::read_clocks() {
+  const std::vector<Address> helpers = candidates_;
+  const std::vector<Result<int64_t>> answers = ask_each<ReadClock>(helpers, 1s);
+  std::map<std::string, int64_t> clocks;
+  for (size_t i = 0; i < helpers.size(); ++i) {
+    if (answers[i]) clocks.emplace(host_of(helpers[i]), *answers[i]);
+  }
+  return clocks;
+}
+
 HelperReports AdminClient::reports_of(const PoolStatus& pool) {
   std::vector<size_t> asked;
   std::vector<Address> addresses;

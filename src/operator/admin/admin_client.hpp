@@ -40,6 +40,8 @@ class AdminClient {
   // most.
   HelperReports reports_of(const PoolStatus& pool);
   Result<ServiceHealth> check_services();
+  // The Unix ms on the machine of each seed that answers, by its host.
+  std::map<std::string, int64_t> read_clocks();
 
   // `on_progress` is called whenever a helper says that it is still at work.
   Result<> close_run(const RunId& run, const std::function<void()>& on_progress = {});
