@@ -71,9 +71,33 @@ Result<StepIndex> Numbering::index_from(int64_t from) {
     }
     const Result<std::optional<int64_t>> number = ask_manifest(index);
     if (!number) return fail(number.error());
-    if (!*number || **number >= from) return index;
+    if (!*number) return index_past_gap(index, from);
+    if (**number >= from) return index;
     ++index;
   }
+}
+
+// A purge of old files takes a step's number with its manifest. But numbers rise, so those of later steps
+// show which of the unknown ones are below `from`.
+Result<StepIndex> Numbering::index_past_gap(StepIndex gap, int64_t from) {
+  std::optional<std::pair<StepIndex, int64_t>> later = first_known_after(gap);
+  if (!later) return gap;
+  while (later->second > from && later->first > gap + 1) {
+    const Result<std::optional<int64_t>> before = ask_manifest(later->first - 1);
+    if (!before) return fail(before.error());
+    if (!*before) break;
+    later = {later->first - 1, **before};
+  }
+  if (later->second < from) return index_from(from);
+  const uint64_t most_between = static_cast<uint64_t>(later->second) - static_cast<uint64_t>(from);
+  return later->first - std::min(most_between, later->first - gap);
+}
+
+std::optional<std::pair<StepIndex, int64_t>> Numbering::first_known_after(StepIndex index) const {
+  const std::lock_guard lock(fork_lock());
+  const auto later = numbers_.upper_bound(index);
+  if (later == numbers_.end()) return std::nullopt;
+  return *later;
 }
 
 Result<StepIndex> Numbering::index_of(int64_t number) {
@@ -83,6 +107,15 @@ Result<StepIndex> Numbering::index_of(int64_t number) {
     });
   }
   return index_from(number).and_then([&](StepIndex index) -> Result<StepIndex> {
+    // Steps are published in order, so one without a number that lies before a published one is lost.
+    if (const auto later = known(index) ? std::nullopt : first_known_after(index)) {
+      const Result<int64_t> found =
+          has_file(store_, layout::manifest(declaration_.id, later->first)).and_then([&](bool is_published) {
+            return is_published ? number_of(index) : number;
+          });
+      if (!found) return fail(found.error());
+      if (*found < number) return index_of(number);
+    }
     if (known(index) == number) return index;
     return fail(Code::kNotFound, "step {} of {} is not published", number, to_string(declaration_.id));
   });

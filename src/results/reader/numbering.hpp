@@ -26,6 +26,8 @@ class Numbering {
 
  private:
   Result<> list();
+  Result<StepIndex> index_past_gap(StepIndex gap, int64_t from);
+  [[nodiscard]] std::optional<std::pair<StepIndex, int64_t>> first_known_after(StepIndex index) const;
   Result<std::optional<int64_t>> ask_manifest(StepIndex index);
   [[nodiscard]] std::optional<int64_t> known(StepIndex index) const;
 
