@@ -12,6 +12,8 @@ published in 0.7 s, and held up another run's steps by 0.2 s at most.
 
 **Test.** `test_any_number_of_ranks_without_a_cell_may_give_one_node`. It replaces the case that required 65 equal boxes to be refused.
 
-**What is left.** The tester of this fix found that ranks without a cell at the domain's last node are still an overlap, as in release 0.3.0. A box keeps its
-last layer there, so two boxes own it. Without holes, the check cannot just excuse them: readers and statistics rely on stored boxes being disjoint, and a
-writer cannot know whether its neighbour gives that node. No fix was tried. `test_the_last_ranks_may_have_no_cell` is expected to fail.
+**At the domain's last node** ranks without a cell were still an overlap, as in release 0.3.0. A box keeps its last layer there, so two boxes owned it.
+It seemed that a writer cannot know whether its neighbour gives that node. But without holes it can: the last node but one is stored only by a box that goes on to the last. So the writer sends such a box as empty.
+With holes, stored boxes may overlap anyway, and the check now treats the last layer like any other. The test is `test_the_last_ranks_may_have_no_cell`.
+
+A step without holes that an earlier release saved and refused stays refused, and can be salvaged.

@@ -130,3 +130,26 @@ def test_a_cut_box_beside_another_or_beside_the_last_layer_alone(shared_pool, sh
     field = published(shared_pool, name, 0)["e"]
     assert_array_equal(field[...], values)
     assert (field.analysis["count"], field.analysis["mean"]) == (values.size, pytest.approx(values.mean()))
+
+
+@pytest.mark.parametrize("holes", [False, True])
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_the_last_ranks_may_have_no_cell(shared_pool, holes, is_declared):
+    name, values = f"no-cell-{holes}-{is_declared}", np.arange(16.0).reshape(4, 4)
+    boxes = [((top, left), values[top:bottom + 1, left:right + 1])
+             for top, bottom in [(0, 2), (2, 3), (3, 3)] for left, right in [(0, 1), (1, 3), (3, 3), (3, 3)]]
+    with tidepool.connect(shared_pool.file) as client:
+        if is_declared:
+            field = tidepool.Field((4, 4), "float64", len(boxes), lossless=True, nodal=True, holes=holes)
+            sim = client.open(name, fields={"u": field})
+            for block, (start, part) in enumerate(boxes):
+                sim.put(0, "u", block, start, part)
+        else:
+            sim = client.open(name, writer=0, writers=1)
+            with sim.step(0) as step:
+                for start, part in boxes:
+                    step.put("u", part, start, (4, 4), nodal=True, holes=holes)
+        sim.finish(0, 30)
+    read = tidepool.results(shared_pool.store)[name][0]["u"]
+    assert read[...].tolist() == values.tolist()
+    assert (read.analysis["count"], read.analysis["mean"]) == (16, pytest.approx(7.5))

@@ -22,7 +22,7 @@ struct PoolName {
 };
 
 // Raise it whenever a step that used to be refused for good can be published.
-constexpr uint32_t kRulesOfPublishing = 2;
+constexpr uint32_t kRulesOfPublishing = 3;
 
 // Why a complete step does not publish.
 struct StepProblem {

@@ -12,11 +12,14 @@ inline bool shares_faces(const FieldSpec& field) {
   return field.holes && std::ranges::count(field.nodal, true) > 0;
 }
 
-// What a writer sends of a box that it was given. It starts at the same cell.
+// What a writer sends of a box that it was given. It starts at the same cell. The domain's last layer comes
+// with the box that has the cells before it, so a box that is only that layer is as empty as any other
+// without a cell.
 inline Box stored_box(const FieldSpec& field, Box given) {
   for (size_t axis = 0; axis < 3 && !shares_faces(field); ++axis) {
-    if (field.nodal[axis] && given.extent[axis] > 0 && given.end(axis) < field.shape[axis])
-      --given.extent[axis];
+    const bool has_last_layer =
+        given.end(axis) == field.shape[axis] && (given.extent[axis] > 1 || given.start[axis] == 0);
+    if (field.nodal[axis] && given.extent[axis] > 0 && !has_last_layer) --given.extent[axis];
   }
   return given;
 }
@@ -24,12 +27,11 @@ inline Box stored_box(const FieldSpec& field, Box given) {
 // How far a stored box starts after the given one that it was cut from. Kept only where boxes share faces.
 using Inset = std::array<uint32_t, kMaxAxes>;
 
-// What the tiling check sees of a stored box. The domain's last layer may be shared too, with a box that has
-// no other. But a piece that is only that layer repeats the end of the piece before it.
-inline Box owned_box(const FieldSpec& field, Box stored, const Inset& inset) {
+// What the tiling check sees of a stored box: its cells, without the last layer of nodes. An axis of one node
+// has no other.
+inline Box owned_box(const FieldSpec& field, Box stored) {
   for (size_t axis = 0; axis < 3 && shares_faces(field); ++axis) {
-    const uint64_t fewest = stored.end(axis) == field.shape[axis] && inset[kStackAxes + axis] == 0 ? 1 : 0;
-    if (field.nodal[axis] && stored.extent[axis] > fewest) --stored.extent[axis];
+    if (field.nodal[axis] && field.shape[axis] > 1 && stored.extent[axis] > 0) --stored.extent[axis];
   }
   return stored;
 }

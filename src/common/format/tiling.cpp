@@ -155,7 +155,7 @@ FieldFault check_tiles(const Tiles& tiles) {
   std::vector<Item> items;
   items.reserve(tiles.blocks.size());
   for (uint32_t id = 0; id < tiles.blocks.size(); ++id) {
-    const Box owned = owned_box(tiles.field, tiles.blocks[id].box, tiles.blocks[id].inset);
+    const Box owned = owned_box(tiles.field, tiles.blocks[id].box);
     if (owned.cells() > 0) items.push_back({owned, id});
   }
   const BoxTree tree(std::move(items));
