@@ -37,6 +37,18 @@ FieldSpec WholeStep::spec_of(const WholeField& field) const {
 
 bool WholeStep::has_static_fields() const { return std::ranges::any_of(forms, &FieldSpec::is_static); }
 
+const WholeField* WholeStep::column_unlike(const WholeField& column) const {
+  const std::string table = column.name.substr(0, column.name.rfind('/') + 1);
+  const WholeField* unlike = nullptr;
+  for (auto own = std::ranges::lower_bound(fields, table, {}, &WholeField::name);
+       own != fields.end() && own->name.starts_with(table); ++own) {
+    if (own->name == column.name) return nullptr;
+    const bool is_of_table = own->kind == ArrayKind::kRows && own->name.rfind('/') + 1 == table.size();
+    if (is_of_table && own->cells != column.cells && unlike == nullptr) unlike = &*own;
+  }
+  return unlike;
+}
+
 Result<> check_whole_step(const WholeStep& step) {
   for (FieldSpec form : step.forms) {
     form.name = "of a step";

@@ -44,6 +44,8 @@ struct WholeStep {
   // or a text has one axis, which may be empty.
   [[nodiscard]] FieldSpec spec_of(const WholeField& field) const;
   [[nodiscard]] bool has_static_fields() const;
+  // A column of the same table as another step's, with another length. None if this step has that column too.
+  [[nodiscard]] const WholeField* column_unlike(const WholeField& column) const;
 };
 
 // kCorrupt unless every name, form and position of an untrusted one is safe to use.

@@ -9,6 +9,7 @@
 #include "helper/node/tidy.hpp"
 #include "helper/publish/collector.hpp"
 #include "helper/publish/holder_census.hpp"
+#include "helper/publish/static_columns.hpp"
 #include "helper/publish/step_attributes.hpp"
 #include "helper/publish/whole_steps.hpp"
 
@@ -251,6 +252,8 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   if (!draft) co_return fail(draft.error());
   if (bytes > kMostBytesOfNarrowDrafts)
     allowance.room = count_towards(wide_bytes_of(run->owner), draft->index.memory);
+  const Result<> checked = co_await check_static_columns(node_, run, *draft, *procession);
+  if (!checked) co_return fail(checked.error());
   auto& [manifest, remark, fault, index] = *draft;
   if (fault) {
     node_.count("step_badly_tiled");

@@ -7,7 +7,7 @@
 
 #include "common/async/inbox.hpp"
 #include "common/async/task.hpp"
-#include "common/format/attributes.hpp"
+#include "common/format/whole_step.hpp"
 #include "common/protocol/names.hpp"
 
 namespace tp {
@@ -26,9 +26,13 @@ class Procession {
   Procession(Loop& loop, StepIndex first, const Procession* earlier = nullptr)
       : unknown_steps_(first), moved_(loop) {
     next_.fill(first);
-    if (earlier != nullptr && earlier->next_at(Gate::kVisible) == first)
-      std::tie(unknown_steps_, marks_) = std::tie(earlier->unknown_steps_, earlier->marks_);
+    if (earlier == nullptr || earlier->next_at(Gate::kVisible) != first) return;
+    unknown_steps_ = earlier->unknown_steps_;
+    marks_ = earlier->marks_;
+    static_columns = earlier->static_columns;
   }
+
+  std::optional<std::vector<WholeField>> static_columns;  // The run's, once a step has needed them.
 
   // True once all steps before `step` have passed the gate, but for the last `slack`. False if it is out.
   Task<bool> reach(Gate gate, StepIndex step, StepIndex slack = 0) {

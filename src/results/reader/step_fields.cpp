@@ -82,6 +82,10 @@ void StepFields::list_whole_step(const Declaration& run) {
          ++position) {
       const WholeField& field = manifest->whole->fields[position];
       if (manifest != own_.get() && !manifest->whole->forms[field.form].is_static) continue;
+      // Earlier releases published steps whose rows a static column does not fit.
+      if (manifest != own_.get() && field.kind == ArrayKind::kRows &&
+          own_->whole->column_unlike(field) != nullptr)
+        continue;
       std::map<uint32_t, Entry>& levels = by_name[field.name];
       const Entry entry{manifest, position, field.kind, field.level, field.error, field.mark};
       // The step's own hides a static one on its level, and on all if the two cannot be levels of one field.
