@@ -22,6 +22,7 @@ class Clocks {
     const int64_t asked = own_unix_ms();
     const std::map<std::string, int64_t> told = AdminClient(*pool).read_clocks();
     std::vector<int64_t> leads;
+    leads.reserve(told.size());
     for (const auto& [host, unix_ms] : told)
       leads.push_back(std::clamp<int64_t>(0, unix_ms - own_unix_ms(), unix_ms - asked));
     // One of them may be this machine, so it does not count beside them.
