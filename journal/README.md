@@ -116,6 +116,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 
 - [Codec](codec.md)
 - [Every mark of "no data" counts, wherever cells are measured](marks-of-no-data.md)
+- [No step refers to another's attributes](attributes-stand-alone.md)
 - [The lattice coding](lattice-coding.md)
 - [Interpolation, and what `best` picks](interpolation-coding.md)
 
