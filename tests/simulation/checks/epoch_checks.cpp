@@ -4,6 +4,7 @@
 
 #include "common/format/envelope.hpp"
 #include "helper/ledger/chain_store.hpp"
+#include "helper/ledger/placement.hpp"
 
 namespace tp::sim {
 namespace {
@@ -117,7 +118,10 @@ void EpochChecks::on_etcd_change(const KvChange& change) {
     decide(hint.declaration.id, hint.ledger, "etcd");
   } else if (change.key.starts_with(keys::kHelpers) && change.value) {
     const HelperEntry helper = deserialize<HelperEntry>(bytes_of(change.value.value())).value();
-    if (helper.state == HelperState::kLost) forgotten_.insert(helper.identity.id);
+    if (helper.state != HelperState::kLost) return;
+    forgotten_.insert(helper.identity.incarnation);
+    forgotten_.insert(helper.former.begin(), helper.former.end());
+    forgotten_.insert(helper.awaited.begin(), helper.awaited.end());
   }
 }
 
@@ -167,6 +171,12 @@ void EpochChecks::on_reply(const Site& from, const Frame& request, const Frame& 
   }
 }
 
+// Not by its id: if a living helper has that id, `forget` names only the member whose copy it lacks.
+bool EpochChecks::was_forgotten(const Epoch& epoch, const Identity& member) const {
+  return forgotten_.contains(member.incarnation) ||
+         forgotten_.contains(as_member_of(epoch, member.incarnation));
+}
+
 // Members that are too few for a quorum decide only beside a vacancy or a forgotten fellow.
 bool EpochChecks::has_its_judge(const RunId& run, const Epoch& from, const Epoch& next) const {
   if (from.parked() || next.number != from.number + 1)
@@ -175,7 +185,7 @@ bool EpochChecks::has_its_judge(const RunId& run, const Epoch& from, const Epoch
   return ballots != accepts_.end() && std::ranges::any_of(ballots->second, [&](const auto& ballot) {
            const Accepts& accepts = ballot.second;
            const auto is_missed = [&](const Identity& member) {
-             return !accepts.synced.contains(member.id) && !was_forgotten(member.id);
+             return !accepts.synced.contains(member.id) && !was_forgotten(from, member);
            };
            return accepts.successor == next.id &&
                   (accepts.intact >= from.quorum() || std::ranges::none_of(from.members, is_missed));

@@ -23,9 +23,6 @@ class EpochChecks final : public FileObserver {
     return history_.cluster->find(site.name)->lives.size();
   }
 
-  // Whether the operator has ever forgotten it.
-  [[nodiscard]] bool was_forgotten(const HelperId& helper) const { return forgotten_.contains(helper); }
-
   // A member may drop the last trace of an epoch only once the store has a later one. A drainer may leave
   // that to a quorum of later members.
   void link_is_kept(const Site& site, const LedgerPart& tombstone, bool has_drained);
@@ -55,6 +52,8 @@ class EpochChecks final : public FileObserver {
   void on_reply(const Site& from, const Frame& request, const Frame& reply);
   // Someone acts on this epoch as decided, or it is.
   void decide(const RunId& run, const Epoch& next, std::string_view witness);
+  // Whether the operator has ever forgotten it.
+  [[nodiscard]] bool was_forgotten(const Epoch& epoch, const Identity& member) const;
   [[nodiscard]] bool has_its_judge(const RunId& run, const Epoch& from, const Epoch& next) const;
 
   History& history_;
@@ -66,7 +65,7 @@ class EpochChecks final : public FileObserver {
   std::map<RunId, uint64_t, ByName> stored_;  // The highest link.
   // The highest epoch that each helper is a member of, and has synced as decided.
   std::map<RunId, std::map<HelperId, uint64_t>, ByName> carried_;
-  std::set<HelperId> forgotten_;
+  std::set<Incarnation> forgotten_;
   std::map<std::string, RunId> marks_;  // Of open runs, by their keys in the store.
 };
 
