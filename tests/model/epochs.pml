@@ -47,6 +47,7 @@
 #define UNPROVED_ARE_KEPT 40
 #define LOSER_STAYS_OUT 41
 #define SHARED_BINDS_ITS_OWN 42
+#define DRAINED_IS_NO_ANSWER 43
 
 /* Bounds. Each proposer has one ballot and a digest of its own, and each driver has one round. */
 #ifndef RESIZES /* 1: the setting changes, so any epoch may bear one failure fewer. */
@@ -269,6 +270,8 @@ proctype driver(byte me) {
        pick(h, names[old] & ~heard & ~lost);
        if /* A forgotten helper may be alive, and the driver may not know that it is forgotten. */
        :: has(forgotten, h) -> lost = lost | only(h)
+       :: h == 0 && drops(DRAINED_IS_NO_ANSWER) -> /* It drained before epoch 0, said so in the store, and came back. */
+          lost = lost | only(h); wiped = wiped | only(h)
        :: may_take(h) -> seal(h)
        :: else -> stop()
        fi;
