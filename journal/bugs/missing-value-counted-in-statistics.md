@@ -6,4 +6,6 @@
 
 **Fix.** [One mark stands for all](../marks-of-no-data.md) wherever cells are measured. Stored statistics of earlier releases stay as they are.
 
-**Test.** `test_statistics_and_features_leave_out_every_mark`.
+**Windows** knew their marks as doubles, so they missed a 64-bit `missing_value` such as netCDF's default, and a mean of 5 was -3e18. They now take the same exact marks as statistics.
+
+**Tests.** `test_statistics_and_features_leave_out_every_mark` and `test_a_missing_value_that_no_double_holds_is_passed_over`.

@@ -100,6 +100,16 @@ def test_values_without_data_are_passed_over_in_every_kind_of_field(shared_pool)
     assert_array_equal(window["mesh_max"].level(1)[3 * 10**12:3 * 10**12 + 3], [3, 3, np.nan])
 
 
+@pytest.mark.parametrize("mark", [2**63 - 1, 2 - 2**63])  # The second is netCDF's default.
+def test_a_missing_value_that_no_double_holds_is_passed_over(shared_pool, mark):
+    name, cells = f"wide{mark}", np.array([[mark, mark], [4, mark], [6, mark]], "int64")
+    write(shared_pool, name, range(3),
+          lambda step, n: step.put("id", cells[n], attributes={"missing_value": mark}, **all_over(3)))
+    window = closed_windows(shared_pool.store, f"{name}.over3")[0]
+    assert_array_equal(window["id_mean"][...], [5, np.nan])
+    assert [window[f"id_{extreme}"][...].tolist() for extreme in ("min", "max")] == [[4, mark], [6, mark]]
+
+
 def test_exports_have_coordinates_cell_methods_and_time_bounds(shared_pool, tmp_path):
     sent, heights = noise((6, 3, 4, 5)), np.array([1.0, 2, 4])
 

@@ -19,16 +19,6 @@ bool is_cell_of(Dtype dtype, long double mark) {
   });
 }
 
-std::vector<long double> exact_marks_of(const FieldSpec& field) {
-  const std::vector<double> rounded = marks_of(field);
-  std::vector<long double> marks(rounded.begin(), rounded.end());
-  const auto missing = field.attributes.find(kMissingValue);
-  if (is_integer(field.dtype) && missing != field.attributes.end() && !missing->second.integers.empty())
-    marks.back() = missing->second.integers[0];
-  std::erase_if(marks, [&](long double mark) { return !is_cell_of(field.dtype, mark); });
-  return marks;
-}
-
 template <class T>
 bool has_any(ByteSpan cells, std::span<const T> marks) {
   size_t found = 0;
@@ -54,6 +44,16 @@ Buffer with_fill(ByteSpan cells, std::span<const T> marks, bool are_pairs, Shown
 }
 
 }  // namespace
+
+std::vector<long double> exact_marks_of(const FieldSpec& field) {
+  const std::vector<double> rounded = marks_of(field);
+  std::vector<long double> marks(rounded.begin(), rounded.end());
+  const auto missing = field.attributes.find(kMissingValue);
+  if (is_integer(field.dtype) && missing != field.attributes.end() && !missing->second.integers.empty())
+    marks.back() = missing->second.integers[0];
+  std::erase_if(marks, [&](long double mark) { return !is_cell_of(field.dtype, mark); });
+  return marks;
+}
 
 // With an error bound only the fill value is stored exactly, and writers put it in the place of its twin.
 NoData::NoData(const FieldSpec& field) : stored_(field.dtype), shown_(field.dtype), fill_(field.fill_value) {

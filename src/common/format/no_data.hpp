@@ -7,6 +7,9 @@
 
 namespace tp {
 
+// Those of marks_of() that a cell can hold, with no 64-bit integer rounded.
+std::vector<long double> exact_marks_of(const FieldSpec& field);
+
 class NoData {
  public:
   explicit NoData(const FieldSpec& field);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "common/codec/cells.hpp"
+#include "common/format/no_data.hpp"
 
 namespace tp::upkeep {
 namespace {
@@ -29,10 +30,7 @@ class AccumulatorOf final : public Accumulator {
     if (wants(input.is_reversed ? Statistic::kMax : Statistic::kMin)) minima_.resize(values, Limits::max());
     if (wants(input.is_reversed ? Statistic::kMin : Statistic::kMax))
       maxima_.resize(values, Limits::lowest());
-    for (const long double mark : input.marks) {
-      if (mark >= Limits::lowest() && mark <= Limits::max() && static_cast<T>(mark) == mark)
-        marks_.push_back(static_cast<T>(mark));
-    }
+    for (const long double mark : exact_marks_of(input.field)) marks_.push_back(static_cast<T>(mark));
   }
 
   void add(ByteSpan cells, const std::vector<bool>& holes) override {

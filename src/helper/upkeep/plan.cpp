@@ -1,10 +1,13 @@
 #include "helper/upkeep/plan.hpp"
 
+#include <fmt/ranges.h>
+
 #include <cmath>
 #include <set>
 
 #include "common/format/axes.hpp"
 #include "common/format/missing_value.hpp"
+#include "common/format/no_data.hpp"
 #include "helper/upkeep/cover.hpp"
 #include "helper/upkeep/outputs.hpp"
 #include "results/reader/error_bound.hpp"
@@ -48,7 +51,7 @@ std::string meaning_of(const FieldSpec& field, ArrayKind kind) {
   std::erase_if(scale,
                 [](const auto& item) { return item.first != "scale_factor" && item.first != "add_offset"; });
   return serialize(std::tie(kind, field.dtype, axes, field.units, field.fill_value, scale)) +
-         serialize(marks_of(field));
+         fmt::format("{:a}", fmt::join(exact_marks_of(field), " "));
 }
 
 struct Surveyed {
@@ -147,7 +150,7 @@ class Planner {
     const std::string meaning = meaning_of(field, own.entry->kind);
     if (surveyed.meaning.empty()) {
       surveyed.meaning = meaning;
-      input = {field, own.entry->kind, own.entry->level, marks_of(field), std::vector<bool>(steps_)};
+      input = {field, own.entry->kind, own.entry->level, std::vector<bool>(steps_)};
       input.is_reversed = !field.is_static && scale_in(field.attributes) < 0;
       std::erase_if(input.field.attributes, [](const auto& one) { return one.first != kMissingValue; });
       if (field.is_static) input.statistics = {Statistic::kMin};

@@ -11,16 +11,15 @@ constexpr uint64_t kBatchValues = uint64_t{1} << 21;
 
 // One field on one level. A static one is copied, so that readers find its coordinates and masks.
 struct WindowInput {
-  FieldSpec field;  // Its attributes are in WindowPlan::attributes.
+  FieldSpec field;  // Its attributes are in WindowPlan::attributes, and only `missing_value` is here too.
   ArrayKind kind = ArrayKind::kBoxes;
   uint32_t level = 0;
-  std::vector<double> marks;          // See marks_of().
   std::vector<bool> counts;           // For each step of the window.
   std::vector<Statistic> statistics;  // A copy has kMin.
   double absolute_error = 0;          // The largest of each kind among those steps.
   double pointwise_error = 0;
   bool is_reversed = false;  // Its scale is negative, so its lowest number stands for its highest value.
-  MSGPACK_DEFINE(field, kind, level, marks, counts, statistics, absolute_error, pointwise_error, is_reversed)
+  MSGPACK_DEFINE(field, kind, level, counts, statistics, absolute_error, pointwise_error, is_reversed)
 
   [[nodiscard]] int64_t steps() const { return std::count(counts.begin(), counts.end(), true); }
 };
