@@ -16,8 +16,14 @@ In a batch job without `tidepool run`, a name need not show its job, as with Ope
 | Never take a finished run | A quick producer may have finished, and a program in no job follows finished runs on purpose. |
 | The same rule for ADIOS2 readers | As with BP5, a job that opens a file for reading wants the one that is there, such as an earlier job's checkpoint. |
 
-**Left.** The notes reach only the machine of `tidepool run`, and `--exec` has none. A run that a program names is then not found. A fix would store the job's token with the run.
+**Left.** The notes reach only the machine of `tidepool run`, and `--exec` has none. A run that a program names is then not found.
+And of two batch jobs at once whose runs' names show neither, a consumer takes the newer run, though each producer knows its job. For both, a fix would store the job's token with the run.
 
-**No fix** exists for two processes that share no job, or for two batch jobs at once whose runs' names show neither. A consumer that finds a finished run sees the same store and the same environment whether or not someone is about to start a producer.
+**No fix** exists for two processes that share no job. A consumer that finds a finished run sees the same store and the same environment whether or not someone is about to start a producer.
+
+| Tried against that | Why it fails |
+|---|---|
+| Take a common parent or session for the job, and only runs that began since | A script that only reads yesterday's run would wait for ever, and one that starts its producer later looks the same. |
+| Look for a living producer among the machine's processes | It may be on another machine, or not yet started. |
 
 **Tests.** `tests/reader/test_consumers.py` and `Interface.AWaitForARunIsForThatOfTheReadersJob`.

@@ -83,6 +83,18 @@ def test_a_consumer_in_no_job_waits_for_a_producer_that_has_yet_to_begin(shared_
     expect(done.stdout == "tuesday\n", done.stderr)
 
 
+@open_bug("a run does not say which batch job has written it")
+def test_a_consumer_passes_over_a_run_that_a_neighbouring_batch_job_has_named(shared_pool, monkeypatch):
+    monkeypatch.delenv("TIDEPOOL_RUN")
+    monkeypatch.setenv("SLURM_JOB_START_TIME", "1")
+    for job in "41", "42":
+        monkeypatch.setenv("SLURM_JOB_ID", job)
+        run_program(sys.executable, "-c", PRODUCER, shared_pool.dir, "neighbours", job, f"case-{job}")
+    monkeypatch.setenv("SLURM_JOB_ID", "41")
+    run = tidepool.results(shared_pool.store).wait("neighbours", timeout=0).run
+    expect(run == "case-41", f"job 41 got {run}")
+
+
 @open_bug("only the job's notes have that name, and no process is left to keep them")
 def test_a_consumer_finds_a_run_that_its_producer_has_named_under_exec(shared_pool):
     look = "import sys, tidepool; print(tidepool.results(sys.argv[1]).wait('exec', timeout=0).run)"
