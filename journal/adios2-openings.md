@@ -8,7 +8,7 @@
 1. The name is computed from the launch's key, the communicator's members and the count of openings by those members. A file of one rank takes its process's token for the key.
 2. An append declares its run, closes the runs before it, and only then reads their end. A closed run's end is final, so all ranks find the same.
 3. With `Finish=false`, each `Open` asks its own ledger whether the run has been closed. That needs no store.
-4. Each step notes its file's path. A code with a file for each step begins at the first step of that path, or at the end if the path is new.
+4. Each step notes its file's path. A code with a file for each step begins at the first step of that path in the newest run that has one, or at the end if the path is new. Its run declares its first path too, which [outlasts expiry](bugs/rerun-after-expiry-appended.md).
 
 A run is declared before its predecessor is closed, or a reader would see the newest run closed and end its stream.
 

@@ -44,10 +44,16 @@ std::string note_on(const std::string& path) {
              : fmt::format("~{:016x}", checksum(bytes_of(file.string())));
 }
 
+// Several files make up the simulation, and those before the first of this run stay.
+bool joins_files(const Settings& settings) { return settings.name && !settings.finishes; }
+
 tidepool::Simulation open_own_run(const tidepool::Pool& pool, const Settings& settings,
                                   const Opening& opening, bool appends) {
   const std::string name = settings.simulation(opening.path);
-  const tidepool::Attributes mode{{kModeAttribute, "Write"}};
+  std::vector<std::string> words{"Write"};
+  if (joins_files(settings)) words.push_back(note_on(opening.path));
+  const tidepool::Attributes mode{
+      {kModeAttribute, words.size() > 1 ? tidepool::Attribute(words) : tidepool::Attribute(words[0])}};
   const std::vector<tidepool_attribute> attributes = tidepool::detail::c_attributes(mode);
   const tidepool_declaration declaration{.struct_size = sizeof(tidepool_declaration),
                                          .name = name.c_str(),
@@ -70,10 +76,9 @@ int64_t first_step(const tidepool::Simulation& simulation, const Settings& setti
     tidepool::check(tidepool_engine_follow(simulation.handle(), &number));
     return settings.kept_of(number);
   }
-  // Several files make up the simulation, and those before this one stay.
-  if (!appends && settings.name && !settings.finishes) {
+  if (!appends && joins_files(settings)) {
     tidepool::check(tidepool_engine_find_step(simulation.handle(), kNotesField, kFileNote,
-                                              note_on(opening.path).c_str(), &number));
+                                              note_on(opening.path).c_str(), kModeAttribute, &number));
   }
   return number;
 }

@@ -13,7 +13,7 @@ constexpr const char* kNotesField = "adios2";
 constexpr uint8_t kFormatVersion = 1;
 // The note that has the path of the step's file, as it was given.
 constexpr const char* kFileNote = "file";
-// In the declaration of a run that writes its file anew.
+// In the declaration of a run that writes its file anew. If it joins files, this lists its first too.
 constexpr const char* kModeAttribute = "adios2_mode";
 
 // The cells of a local or a joined array are the rows "NAME/local" or "NAME/joined". The table "NAME.blocks"

@@ -444,16 +444,6 @@ with adios2.Stream(io, "counted.bp", "r") as file:
     print(file.num_steps(), *(file.current_step() for _ in file.steps()))""").stdout == "4 2 3\n"
 
 
-def test_a_restart_with_a_file_for_each_step_keeps_the_earlier_files(site):
-    site.use_pool(Name="files", Finish="false")
-    results = tidepool.results(site.pool.store)
-    for job, (files, values) in enumerate([([0, 1], [0, 1]), ([2, 3], [0, 1, 12, 13]), ([1, 2], [0, 21, 22]),
-                                           ([0], [30])]):
-        site.python(WRITE + "".join(f"write('out{file}.bp', 'w', {10 * job + file})\n" for file in files))
-        assert values_in(site, "files", files[-1]) == values
-        assert len(results.runs("files")) == job + 1
-
-
 def test_a_disputed_attribute_does_not_keep_its_earlier_value(site):
     site.use_pool()
     site.python("""

@@ -25,7 +25,8 @@ struct ListRunEnds {
 };
 
 // To any helper: the first step, in the timeline of the runs before one, in which a field has a given text as
-// an attribute.
+// an attribute. Of several runs with such a step, the newest counts. A deleted step has no attributes, so a
+// run may declare its first step's text too.
 struct FindMarkedStep {
   static constexpr uint16_t kType = 161;
   struct Reply {
@@ -38,8 +39,9 @@ struct FindMarkedStep {
   std::string field;
   std::string attribute;
   std::string text;
+  std::string declared;  // The run's attribute that may list the text.
   auto operator<=>(const FindMarkedStep&) const = default;
-  MSGPACK_DEFINE(name, before, field, attribute, text)
+  MSGPACK_DEFINE(name, before, field, attribute, text, declared)
 };
 
 }  // namespace tp

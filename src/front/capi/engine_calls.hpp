@@ -18,11 +18,12 @@ TIDEPOOL_API tidepool_status tidepool_engine_open(tidepool_pool* pool,
 // same.
 TIDEPOOL_API tidepool_status tidepool_engine_follow(tidepool_sim* sim, int64_t* number);
 
-// The first of those steps in which the field's attribute has this text. With none, it follows them as above,
-// unless their last step has no such attribute at all: the number is then 0.
+// The first of those steps in which the field's attribute has this text, in the newest run that has one, or
+// the first of a run whose attribute `declared` lists it. With none, it follows them as above, unless their
+// last step has no such attribute at all: the number is then 0.
 TIDEPOOL_API tidepool_status tidepool_engine_find_step(tidepool_sim* sim, const char* field,
                                                        const char* attribute, const char* text,
-                                                       int64_t* number);
+                                                       const char* declared, int64_t* number);
 
 // Whether the run takes further steps. It asks only the run's ledger, for as long as that takes.
 TIDEPOOL_API tidepool_status tidepool_engine_is_open(tidepool_sim* sim, bool* is_open);

@@ -160,12 +160,12 @@ tidepool_status tidepool_engine_follow(tidepool_sim* sim, int64_t* number) {
 }
 
 tidepool_status tidepool_engine_find_step(tidepool_sim* sim, const char* field, const char* attribute,
-                                          const char* text, int64_t* number) {
+                                          const char* text, const char* declared, int64_t* number) {
   return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) -> tp::Result<> {
     const tp::RunId& own = sim->run.declaration.id;
     const tp::Result<std::vector<tp::RunEnd>> settled = tp::capi::settle_predecessors(writer, own);
     if (!settled) return tp::fail(settled.error());
-    const tp::FindMarkedStep request{own.name, own.run, field, attribute, text};
+    const tp::FindMarkedStep request{own.name, own.run, field, attribute, text, declared};
     return tp::capi::ask(writer, own, request, "search the steps of " + own.name)
         .and_then([&](const tp::FindMarkedStep::Reply& found) -> tp::Result<int64_t> {
           if (found.number || !found.is_last_marked) return found.number.value_or(0);

@@ -1,5 +1,7 @@
 #include "helper/daemon/append_desk.hpp"
 
+#include <ranges>
+
 #include "common/store/results.hpp"
 #include "helper/daemon/share_order.hpp"
 #include "results/reader/reader.hpp"
@@ -52,6 +54,24 @@ Result<std::optional<std::string>> mark_of(const Step& step, const FindMarkedSte
   });
 }
 
+// Where the newest run begins that has declared the text, and that no later one has replaced.
+Result<std::optional<int64_t>> find_declared(std::span<const PastRun> history,
+                                             const FindMarkedStep& request) {
+  int64_t replaced_from = INT64_MAX;
+  for (const PastRun& past : std::views::reverse(history)) {
+    const Result<std::optional<int64_t>> first = past.run.last_published().and_then(
+        [&](std::optional<int64_t> last) { return last ? past.run.first_step() : last; });
+    if (!first) return first;
+    if (first->value_or(INT64_MAX) >= replaced_from) continue;
+    replaced_from = **first;
+    const Attributes& attributes = past.run.info().declaration.attributes;
+    const auto listed = attributes.find(request.declared);
+    if (listed != attributes.end() && std::ranges::count(listed->second.texts, request.text) > 0)
+      return first;
+  }
+  return std::nullopt;
+}
+
 Result<FindMarkedStep::Reply> look(Store& store, const FindMarkedStep& request) {
   constexpr size_t kStepsInALook = 256;
   Result<std::vector<PastRun>> history = Reader(borrow_store(store)).history(request.name);
@@ -62,7 +82,7 @@ Result<FindMarkedStep::Reply> look(Store& store, const FindMarkedStep& request) 
   const Result<std::vector<TimelinePart>> parts = tenures_in({history->begin(), own}).and_then(parts_of);
   if (!parts) return fail(parts.error());
   FindMarkedStep::Reply reply;
-  for (const TimelinePart& part : *parts) {
+  for (const TimelinePart& part : std::views::reverse(*parts)) {
     for (std::span<const int64_t> left = part.steps; !left.empty();) {
       std::vector<std::optional<std::string>> marks(std::min(left.size(), kStepsInALook));
       const Result<> read =
@@ -74,11 +94,14 @@ Result<FindMarkedStep::Reply> look(Store& store, const FindMarkedStep& request) 
       if (!read) return fail(read.error());
       if (const auto found = std::ranges::find(marks, std::optional(request.text)); found != marks.end())
         return FindMarkedStep::Reply{left[found - marks.begin()]};
-      reply.is_last_marked = marks.back().has_value();
+      if (&part == &parts->back()) reply.is_last_marked = marks.back().has_value();
       left = left.subspan(marks.size());
     }
   }
-  return reply;
+  return find_declared({history->begin(), own}, request).map([&](std::optional<int64_t> number) {
+    reply.number = number;
+    return reply;
+  });
 }
 
 template <class Request>
