@@ -8,4 +8,7 @@
 
 **Tests.** `test_a_date_that_the_commands_own_clock_stamped_is_no_evidence` and `test_nor_does_it_bear_out_a_jump_of_a_pools_only_clock`.
 
-**Cost.** After a right jump of a local pool's clock, as when a laptop wakes, its steps expire that much later until the pool restarts. Where there is only one machine, and its clock is wrong as the pool or the command starts, nothing can show that.
+**Cost.** After a right jump of a local pool's clock, as when a laptop wakes, its steps expire that much later until the pool restarts.
+
+**Left.** Where there is only one machine, and its clock is wrong as the pool or the command starts, steps expire early. `test_a_local_pool_that_starts_with_a_wrong_clock_keeps_fresh_steps` is expected to fail.
+Within one boot that has a fix: a step that notes its machine's boot id and uptime has an age that no time of day bears on. After a reboot, a clock that is a year ahead looks the same as a machine that was off for a year.
