@@ -86,7 +86,7 @@ class Drafter {
     }
     FieldSpec& described = draft_.index.described.fields.emplace_back(whole_.spec_of(field));
     described.attributes = marked.attributes;
-    described.recount = is_miscounted(marked, total);
+    described.recount = is_miscounted(draft_.index.described.id, marked, total);
     Buffers& section = draft_.index.places.back();
     FieldResult& figures = draft_.index.figures.back();
     if (wants_analysis(described)) {
@@ -232,6 +232,12 @@ StepDraft draft_blocks(const Declaration& declaration, StepIndex step,
   StepDraft draft{build_manifest(declaration, step, records), describe_label_clash(declaration, records)};
   leave_out_rims(declaration, draft.manifest);
   draft.fault = check_tiling(declaration, draft.manifest);
+  Declaration& described = draft.index.described;
+  for (const FieldResult& field : draft.manifest.fields) {
+    if (!may_count_missing_value(declaration.id, declaration.fields[field.field], field.stats)) continue;
+    if (described.fields.empty()) described = {.id = declaration.id, .fields = declaration.fields};
+    described.fields[field.field].recount = true;
+  }
   return draft;
 }
 

@@ -45,12 +45,15 @@ std::optional<TilingFault> find_blind_rounding(const FieldSpec& marked, const Fi
   return std::nullopt;
 }
 
-bool is_miscounted(const FieldSpec& marked, const FieldTotal& total) {
+bool may_count_missing_value(const RunId& run, const FieldSpec& marked, const Stats& stats) {
+  return !run.uid.has_own_folder() && marked.bound == BoundKind::kLossless && has_own_missing_value(marked) &&
+         NoData(marked).may_be_counted_in(stats);
+}
+
+bool is_miscounted(const RunId& run, const FieldSpec& marked, const FieldTotal& total) {
   if (marked.bound != BoundKind::kLossless || total.boxes == 0) return false;
   const std::optional<double> mark = missing_value_of(marked);
-  // Writers of earlier releases counted the mark even if they knew it.
-  const bool is_extreme = total.stats.count > 0 && (mark == total.stats.min || mark == total.stats.max);
-  if (is_extreme && !is_complex(marked.dtype)) return true;
+  if (may_count_missing_value(run, marked, total.stats)) return true;
   return std::ranges::any_of(total.marks, [&](const auto& word) {
     return word.first != mark && (word.first || NoData(marked).may_be_counted_in(total.stats));
   });

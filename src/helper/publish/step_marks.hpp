@@ -16,6 +16,10 @@ FieldSpec with_mark(FieldSpec field, const FieldMarks& marks);
 // Rounding moves data onto a mark, or marks off it, past telling. So no step may be published with this.
 std::optional<TilingFault> find_blind_rounding(const FieldSpec& marked, const FieldTotal& total);
 // Whether its writers' statistics may have counted a mark, or left out data.
-bool is_miscounted(const FieldSpec& marked, const FieldTotal& total);
+bool is_miscounted(const RunId& run, const FieldSpec& marked, const FieldTotal& total);
+
+// Writers of earlier releases counted `missing_value` even if they knew it, and blocks that they saved may
+// still wait.
+bool may_count_missing_value(const RunId& run, const FieldSpec& marked, const Stats& stats);
 
 }  // namespace tp
