@@ -68,9 +68,12 @@ TEST_F(OverSteps, AStridedReadTakesNoMoreRequestsThanTheWholeField) {
   EXPECT_EQ(store->requests, 1);
 }
 
-// Since the last call, but for the looks that follow an absence.
+// Since the last call, but for the looks that follow an absence. No request takes more than one.
 uint64_t take_requests(WatchedStore& store) {
-  return store.requests.exchange(0) - store.looks_at_declarations.exchange(0);
+  const uint64_t looks = store.looks_at_declarations.exchange(0);
+  const uint64_t others = store.requests.exchange(0) - looks;
+  EXPECT_LE(looks, others);
+  return others;
 }
 
 TEST_F(OverSteps, TheLastStepIsFoundInFewRequests) {
@@ -81,7 +84,7 @@ TEST_F(OverSteps, TheLastStepIsFoundInFewRequests) {
     writer.publish(step, 0);
     EXPECT_EQ(reader.run("sim")->last_published().value(), 10 * step);
   }
-  take_requests(*store);
+  store->requests = store->looks_at_declarations = 0;
   EXPECT_EQ(run.last_published().value(), 190);
   EXPECT_LE(take_requests(*store), 9);
   EXPECT_EQ(run.last_published().value(), 190);
@@ -93,7 +96,7 @@ TEST_F(OverSteps, AWaitListsDeletedStepsOnlyOnce) {
   const tp::Run run = reader.run("sim").value();
   ASSERT_TRUE(remove_steps(run, 30));
   EXPECT_EQ(code_of(run.wait(0, 0ms)), Code::kTimeout);
-  take_requests(*store);
+  store->requests = store->looks_at_declarations = 0;
   EXPECT_EQ(code_of(run.wait(0, 0ms)), Code::kTimeout);
   EXPECT_EQ(take_requests(*store), 3);
   writer.publish(3, 0);

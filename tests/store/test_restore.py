@@ -1,6 +1,7 @@
 """`tidepool restore`: a copy of a run's folder becomes the run of a name, under a new uid."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -165,3 +166,68 @@ def test_a_finished_run_with_deleted_steps_moves_to_another_store(pool, make_poo
     if kind == "bucket":
         other.run("restore", "again", "--from", store.replace("?", "/ocean/a?"))
         assert tidepool.results(store)["again"][2]["u"][0] == 2
+
+
+def test_a_follower_passes_over_the_snapshots_that_a_restored_run_had_dropped(pool):
+    with tidepool.connect(pool.file) as client:
+        sim = client.open("sea", "a", writer=0, writers=1)
+        for number in range(5):
+            with sim.step(number) as step:
+                step.put("u", np.ones(3), mean_over=2, drop_snapshots=True)
+                if number == 0:
+                    step.put("kept", np.ones(3))
+        sim.finish(4)
+    pool.down()
+    pool.run("upkeep", "sea")
+    former = RunPaths(pool.store, "sea", "a")
+    kept = tidepool.results(pool.store)["sea"].steps()
+    assert kept[0] == 0 and 1 not in kept
+    pool.run("restore", "sea", "--run", "a")
+    assert [step.number for step in tidepool.results(pool.store)["sea"].follow(timeout=30)] == kept
+    assert not former.folder.exists()
+
+
+def test_a_copy_of_an_open_run_is_restored_with_a_warning(pool, tmp_path):
+    send(pool, [0, 1], 10, half_step=2)
+    shutil.copytree(pool.store / "jet/r", tmp_path / "open")
+    pool.down()
+    assert "was open" not in pool.run("restore", "jet", "--from", pool.store / "jet/r", "--run", "a").stdout
+    assert "was open" in pool.run("restore", "jet", "--from", tmp_path / "open", "--run", "b").stdout
+
+
+def test_an_archive_that_is_unpacked_over_a_later_run_does_not_hide_it(pool, tmp_path):
+    send(pool, [0], 10)
+    pool.run("close", "jet")
+    (pool.store / "jet/r").rename(tmp_path / "archive")
+    send(pool, [0, 1], 50)
+    pool.run("close", "jet")
+    later = f"r~{RunPaths(pool.store, 'jet', 'r').uid}"
+    shutil.copytree(tmp_path / "archive", pool.store / "jet/r", dirs_exist_ok=True)
+    assert names(pool) == ["r", later]
+    assert values(pool) == {0: [10, 10]} and values(pool, later) == {0: [50, 50], 1: [51, 51]}
+    pool.run("rm", "jet", "--run", later, "--all")
+    assert names(pool) == ["r"]
+
+
+def test_a_stopped_pool_that_remembers_more_than_its_restored_store_names_the_remedy(pool, tmp_path):
+    send(pool, [0, 1], 10, half_step=2)
+    pool.down()
+    shutil.copytree(pool.store, tmp_path / "whole")
+    send(pool.up(), [2, 3], 10)
+    pool.down()
+    shutil.rmtree(pool.store)
+    shutil.copytree(tmp_path / "whole", pool.store)
+    with tidepool.connect(pool.up().file) as client, pytest.raises(tidepool.Conflict, match="restore"):
+        sim = client.open("jet", "r", fields=FIELDS)
+        wait_until(lambda: sim.send(2, "u", 1, (1,), np.int32([52])), timeout=20, what="an answer")
+    pool.run("restore", "jet", "--run", "r")
+    go_on_otherwise(pool)
+
+
+def test_restores_that_lose_a_race_leave_no_copy(pool, backup):
+    with ThreadPoolExecutor(6) as threads:
+        for _ in range(5):
+            ends = threads.map(lambda _: pool.run("restore", "jet", "--run", "r", check=False), range(6))
+            assert 0 in [end.returncode for end in ends]
+    assert list(pool.store.glob("jet/r/*/declaration")) == [RunPaths(pool.store, "jet", "r").declaration]
+    assert values(pool) == {number: [10 + number] * 2 for number in range(4)}

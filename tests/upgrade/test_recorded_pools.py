@@ -130,3 +130,13 @@ def test_its_users_keep_their_names_and_quotas(cluster):
         runs.Whole(client, "owned")
     users = json.loads(cluster.run("usage", "--json").stdout)["users"]
     assert users[runs.OWNER]["quota_bytes"] == runs.QUOTA and users[runs.OWNER]["stored_bytes"] > 0
+
+
+@pytest.mark.parametrize("archive", [archive for archive in ARCHIVES if "stopped" in archive])
+def test_its_runs_go_on_after_they_are_restored_in_place(cluster):
+    results = tidepool.results(cluster.store)
+    for name in *runs.UNFINISHED, *runs.FINISHED:
+        done = cluster.run("restore", name, "--run", results[name].run)
+        assert "not restored" not in done.stdout
+    upgrade(cluster)
+    go_on(cluster)

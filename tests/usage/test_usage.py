@@ -61,6 +61,17 @@ def test_usage_of_an_earlier_release_in_a_folder_and_on_s3(s3_server, tmp_path, 
     assert "no store" in run_tidepool("usage", tmp_path / "absent", check=False).stderr
 
 
+def test_an_earlier_release_s_run_counts_beside_what_a_killed_restore_has_left(tmp_path):
+    with tarfile.open(ROOT / "tests/cli/released/e6803db-stopped.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    runs = [file.parent for file in tmp_path.rglob("declaration")]
+    stored = sum(map(bytes_in, runs))
+    for run in runs:
+        (run / "0123456789abcdef/steps/000000000000").mkdir(parents=True)
+        (run / "0123456789abcdef/steps/000000000000/a.pack").touch()
+    assert sum(user["stored_bytes"] for user in usage_of(runs[0].parents[1]).values()) == stored
+
+
 def test_the_metrics_and_the_page_show_users(make_pool):
     pool = make_pool(3)
     pool.run("quota", "bo", "--store", "2GB")

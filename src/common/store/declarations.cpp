@@ -160,7 +160,8 @@ struct Pointers {
   [[nodiscard]] uint64_t next() const { return numbers.empty() ? 0 : numbers.front() + 1; }
 };
 
-Result<Pointers> list_pointers(Store& store, const RunId& name) {
+// With `home`, it also gives the entries of the name's folder, which mostly spare a listing of the pointers.
+Result<Pointers> list_pointers(Store& store, const RunId& name, Entries* home = nullptr) {
   Pointers pointers;
   const std::string key = layout::pointer(name, 0);
   if (!check_key(key)) return pointers;
@@ -168,6 +169,12 @@ Result<Pointers> list_pointers(Store& store, const RunId& name) {
     if (index == 0) {
       pointers.first = store.read_all(key);
       return {};
+    }
+    if (home != nullptr) {
+      Result<Entries> entries = store.list(layout::home_folder(name));
+      if (!entries) return fail(entries.error());
+      *home = std::move(*entries);
+      if (!has_entry(*home, layout::pointer_folder(name))) return {};
     }
     return list_numbered(store, layout::pointer_folder(name)).map([&](const auto& sizes) {
       for (const auto& [number, size] : sizes) pointers.numbers.insert(pointers.numbers.begin(), number);
@@ -258,6 +265,28 @@ constexpr int kMostRounds = 16;
 
 tl::unexpected<Error> name_is_contested(const RunId& run) {
   return fail(Code::kUnavailable, "others keep changing {}", layout::home_folder(run));
+}
+
+// Unpacking an archive over a name's folder replaces the pointer of the run that was there.
+Result<> add_runs_without_pointer(Store& store, const RunId& name, const Entries& home,
+                                  const std::set<RunUid>& named, std::vector<RunInfo>& runs) {
+  for (const StoreEntry& entry : home) {
+    const std::optional<RunUid> uid = layout::uid_in(entry.name);
+    if (runs.empty() || !uid || !uid->has_own_folder() || named.contains(*uid)) continue;
+    const RunId run{name.name, name.run, *uid};
+    const Result<bool> declared = was_declared(store, run);
+    if (!declared) return fail(declared.error());
+    if (!*declared) continue;
+    Result<RunInfo> info = read_run_info(store, run);
+    if (!info && !is_damage(info.error())) return fail(info.error());
+    // It may have got the name only now.
+    const Result<RunId> current = identify_run(store, name);
+    if (!current) return fail(current.error());
+    if (!info || *current != runs.back().declaration.id) continue;
+    info->declaration.id = with_uid_in_name(run);
+    runs.insert(runs.begin(), std::move(*info));
+  }
+  return {};
 }
 
 }  // namespace
@@ -353,7 +382,8 @@ Result<RunInfo> read_run_info(Store& store, const RunId& run) {
 }
 
 Result<std::vector<RunInfo>> runs_that_had_name(Store& store, const RunId& name) {
-  const Result<Pointers> pointers = list_pointers(store, name);
+  Entries home;
+  const Result<Pointers> pointers = list_pointers(store, name, &home);
   if (!pointers) return fail(pointers.error());
   std::vector<RunInfo> runs;
   std::set<RunUid> seen;
@@ -369,7 +399,7 @@ Result<std::vector<RunInfo>> runs_that_had_name(Store& store, const RunId& name)
       return fail(named.info.error());  // A damaged run that has been replaced is no longer needed.
     }
   }
-  return runs;
+  return add_runs_without_pointer(store, name, home, seen, runs).map([&] { return std::move(runs); });
 }
 
 Result<std::vector<RunInfo>> list_runs(Store& store, const std::string& name) {

@@ -7,8 +7,6 @@
 namespace tp {
 namespace {
 
-constexpr std::string_view kDropPrefix = "dropped-";
-
 Result<std::set<StepIndex>> steps_with_a_folder(Store& store, const RunId& run) {
   return store.list(layout::steps_folder(run)).map([](const std::vector<StoreEntry>& folders) {
     std::set<StepIndex> steps;

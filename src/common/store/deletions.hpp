@@ -36,6 +36,7 @@ Result<Marks> read_marks(Store& store, const RunId& run);
 
 // Which steps went by their fields' `drop_snapshots`, since their empty manifests no longer show it. These
 // marks come first, and prove no deletion.
+constexpr std::string_view kDropPrefix = "dropped-";
 Result<> mark_dropped(Store& store, const RunId& run, std::span<const StepRange> steps);
 Result<Marks> read_drop_marks(Store& store, const RunId& run);
 

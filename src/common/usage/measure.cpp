@@ -214,9 +214,9 @@ Result<> measure_name(Store& store, const RunId& name, Measuring& how, Simulatio
   } else if (has_flat_run) {
     const Result<std::vector<RunInfo>> all = runs_that_had_name(store, name);
     if (!all && !is_damage(all.error())) return fail(all.error());
-    if (all && all->size() > 1) {
-      const RunId oldest = without_uid_in_name(all->front().declaration.id);
-      if (layout::run_folder(oldest) == layout::home_folder(name)) runs.insert(runs.begin(), oldest);
+    for (const RunInfo& info : all.value_or(std::vector<RunInfo>())) {
+      const RunId run = without_uid_in_name(info.declaration.id);
+      if (layout::run_folder(run) == layout::home_folder(name)) runs.insert(runs.begin(), run);
     }
   }
   for (const RunId& run : runs) {

@@ -180,6 +180,11 @@ Task<Result<MergedLedger>> Handover::read_ledger(const Sealed& sealed) {
   Result<MergedLedger> ledger = MergedLedger();
   if (from_.parked() || has_gaps)
     ledger = co_await node_.in_store(Lane::kControl, read_snapshot, id_, from_.snapshot);
+  if (!ledger && from_.parked() && ledger.error().code == Code::kNotFound) {
+    // The whole store may have gone back. Once its chain has this link, a look finds the folder outdated.
+    const Result<> recorded = co_await node_.in_store(Lane::kControl, record_epoch, id_, from_);
+    is_in_doubt_ = recorded.has_value();
+  }
   if (!ledger && (from_.parked() || ledger.error().code >= Code::kUnavailable)) co_return ledger;
   if (has_gaps) {  // What the ledger held when it came out of the store, as a member that any other outbids.
     MergedLedger earlier = std::move(ledger).value_or(MergedLedger());

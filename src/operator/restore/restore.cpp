@@ -6,6 +6,7 @@
 #include "common/store/window_receipts.hpp"
 #include "helper/ledger/chain.hpp"
 #include "helper/ledger/left_runs.hpp"
+#include "helper/ledger/stored_file.hpp"
 #include "results/reader/reader.hpp"
 #include "results/reader/unpublished.hpp"
 
@@ -16,6 +17,11 @@ namespace {
 constexpr uint64_t kFirstParking = 2;
 
 bool has_windows(const Run& run) { return run.declaration().attributes.contains(kFirstWindowAttribute); }
+
+// Its members then had saved blocks that no snapshot names.
+bool was_open(const Run& run) {
+  return !read_highest_link(run.store(), layout::epoch_folder(run.id())).value_or(Epoch()).parked();
+}
 
 // What tells whether a run has gone on.
 Result<std::pair<StepIndex, uint64_t>> extent_of(const Run& run) {
@@ -181,6 +187,11 @@ class Restorer {
     if (!ledger) return fail(ledger.error());
     restored_.published = ledger->published;
     restored_.saved_blocks = ledger->blocks.size();
+    if (!is_closed && was_open(from_)) {
+      restored_.notes.emplace_back(
+          "The run was open when it was copied or moved, so blocks that were saved for later steps may be "
+          "missing. Send those steps again.");
+    }
     const Closing closing{has_windows(from_) ? 0 : kFirstParking, ledger->published};
     return (has_windows(from_) ? Result<>() : write_ledger(*run, *ledger, is_closed, request_.pool))
         .and_then([&] { return is_closed ? copy_closing(from_, *run, closing) : Result<>(); })
@@ -227,7 +238,10 @@ class Restorer {
           return now.uid == RunUid::kUnknown || now == replaced_;
         });
       };
-      if (done) done = take_over_name(store_, id, is_due);
+      if (!done) break;
+      done = take_over_name(store_, id, is_due);
+      // After any other error, its pointer may exist.
+      if (!done && done.error().code == Code::kConflict) std::ignore = discard_run(store_, id);
       if (done) done = store_.put(layout::intact(id), {});
     }
     return done;

@@ -24,6 +24,10 @@ bool is_among(const Names& names, std::string_view name) {
   return std::ranges::count(names, name) > 0;
 }
 
+bool is_copied(std::string_view name) {
+  return is_among(kOfSteps, name) || is_among(kOfTheRun, name) || name.starts_with(kDropPrefix);
+}
+
 // Adds the paths of the files in and under `path`, which counts from `base`.
 Result<> add_files(Store& store, const std::string& base, const std::string& path, const StoreEntry& entry,
                    std::vector<std::string>& paths) {
@@ -71,9 +75,7 @@ Buffers stripe_of(const RunId& run, const Buffer& bytes) {
 }
 
 Result<> copy_files(const Run& from, Store& store, const RunId& to, StepIndex end, const Progress& progress) {
-  Result<std::vector<std::string>> paths = list_files(from.store(), from.id(), [](const std::string& name) {
-    return is_among(kOfSteps, name) || is_among(kOfTheRun, name);
-  });
+  Result<std::vector<std::string>> paths = list_files(from.store(), from.id(), is_copied);
   if (!paths) return fail(paths.error());
   std::erase_if(*paths, [&](const std::string& path) { return is_left_out(path, end); });
   progress(fmt::format("copying {} files of {}", paths->size(), to_string(to)));
@@ -154,8 +156,7 @@ Result<Run> copy_run(const Run& from, Store& store, const RunId& to, const Progr
 // stay.
 Result<> discard_run(Store& store, const RunId& run) {
   const Result<std::vector<std::string>> paths = list_files(store, run, [](const std::string& name) {
-    return is_among(kOfSteps, name) || is_among(kOfTheRun, name) || is_among(kWrittenAnew, name) ||
-           name.starts_with(layout::kDeletionPrefix);
+    return is_copied(name) || is_among(kWrittenAnew, name) || name.starts_with(layout::kDeletionPrefix);
   });
   if (!paths) return fail(paths.error());
   return store.remove(layout::intact(run))
