@@ -139,7 +139,8 @@ for stage, values in enumerate([[1], [1, 1, 1], [1, 2]]):
     assert [shown(reader, time).GetPointData().GetScalars().GetValue(0) for time in times] == values
     open(f"seen{stage}", "w").close()
 [declaration] = glob.glob(STORE + "/DECLARATION")
-assert list(OpenDataFile(declaration).TimestepValues) == [0, 10, 20]
+for file in declaration, STORE + "/live/1/declaration":
+    assert list(OpenDataFile(file).TimestepValues) == [0, 10, 20]
 """.replace("DECLARATION", str(RunPattern(name="live", run="1").declaration))
     fields = {"u": tidepool.Field((2, 2), "float32", 1, lossless=True)}
     with ThreadPoolExecutor() as threads, tidepool.connect(shared_pool.file) as pool:

@@ -7,8 +7,11 @@ import itertools
 import math
 from collections.abc import Hashable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import unquote
 
 from ..reading import FieldArray, Results, Step
+from ..reading._native import StoreHandle
 from .nesting import Declared, places_of, refine_evenly
 
 _REQUESTS_AT_ONCE = 32
@@ -52,6 +55,16 @@ class _Seen:
 
 def _even_key(declared: Declared) -> Hashable:
     return tuple(tuple(declared[key][-3:]) for key in ("shape", "origin", "spacing", "axes"))
+
+
+def run_declared_in(folder: Path) -> tuple[str, str, str]:
+    """The store, simulation and run of a folder that has a `declaration`: NAME/RUN or NAME/RUN/UID."""
+    home = folder.parent if (folder.parent / "declaration").is_file() else folder
+    store, simulation, run = str(home.parents[1]), unquote(home.parent.name), unquote(home.name)
+    if home == folder:
+        return store, simulation, run
+    replaced = f"{run}~{folder.name}"  # As it is listed once a later run has its name.
+    return store, simulation, replaced if replaced in StoreHandle(store).runs(simulation) else run
 
 
 class Catalog:

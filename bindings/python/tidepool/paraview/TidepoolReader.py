@@ -5,7 +5,6 @@ import sys
 import weakref
 from pathlib import Path
 from typing import Any
-from urllib.parse import unquote
 
 # ParaView has its own Python. It gets this file's package, and not the others that may lie beside that.
 if "tidepool" not in sys.modules:
@@ -24,7 +23,7 @@ from vtkmodules.vtkCommonExecutionModel import vtkStreamingDemandDrivenPipeline 
 
 import tidepool
 from tidepool._vtk.arrays import add_notes
-from tidepool._vtk.catalog import Catalog, Dataset, Form
+from tidepool._vtk.catalog import Catalog, Dataset, Form, run_declared_in
 from tidepool._vtk.grids import Grid
 from tidepool._vtk.levels import fill_levels
 from tidepool._vtk.points import fill_points
@@ -96,9 +95,8 @@ class TidepoolReader(VTKPythonAlgorithmBase):
     def _open(self) -> Catalog:
         location, simulation, run = self._choice.values()
         if Path(location).name == "declaration" and Path(location).is_file():
-            folder = Path(location).absolute().parent
-            location = str(folder.parents[1])
-            simulation, run = simulation or unquote(folder.parent.name), run or unquote(folder.name)
+            location, declared_simulation, declared_run = run_declared_in(Path(location).absolute().parent)
+            simulation, run = simulation or declared_simulation, run or declared_run
         return Catalog(location, simulation, run)
 
     def _look(self) -> None:
