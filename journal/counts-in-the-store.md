@@ -13,6 +13,7 @@ A thread of its own does that, so no pack waits. A store with a lower count is a
 A restored store and a real one that is only away look the same, so the operator decides. `tidepool take-over` leaves a file with a random name, and a helper accepts a lower count if the store has such a file that it has never seen.
 
 Each count also has the store's id and the pool's. It is always a young file, so it outlasts the marker, and shows what that held.
+Earlier releases left no counts, so there the operator names a helper's folder, which has noted the id. Nothing then proves that the store is the right one, so no command does that by itself.
 
 ## Options
 

@@ -135,3 +135,20 @@ def test_an_empty_mount_point_is_not_taken_over(cluster):  # noqa: F811
     cluster.store.mkdir()
     assert "is it mounted" in cluster.run("take-over", check=False).stderr
     assert not any(cluster.store.iterdir())
+
+
+def test_a_helper_s_folder_gives_the_id_of_a_store_that_has_no_counts(cluster):  # noqa: F811
+    leave_half_built(cluster)
+    shutil.rmtree(cluster.store / ".pools", ignore_errors=True)  # As earlier releases left it.
+    for count in cluster.dir.glob("*/count"):
+        count.unlink()
+    (cluster.store / MARKER).unlink()
+    assert "--helper-folder" in cluster.run("take-over", check=False).stderr
+    option = "--helper-folder", cluster.dir / "s1"
+    real = cluster.store.rename(cluster.dir / "real")
+    (cluster.store / "lost+found").mkdir(parents=True)
+    assert "is it mounted" in cluster.run("take-over", *option, check=False).stderr
+    shutil.rmtree(cluster.store)
+    real.rename(cluster.store)
+    cluster.run("take-over", *option)
+    assert_goes_on(cluster)

@@ -9,8 +9,13 @@ namespace {
 Action define(CLI::App& app) {
   auto pool = std::make_shared<std::string>();
   add_pool_argument(app, *pool);
-  return [pool] {
-    return read_operator_file(*pool).and_then(take_over_store).map([](bool has_put_marker) {
+  auto folder = std::make_shared<std::string>();
+  app.add_option(
+      "--helper-folder", *folder,
+      "A helper's folder that knows a lost marker's id, for a store that only earlier releases have used");
+  return [pool, folder] {
+    const auto take_over = [&](const PoolFile& file) { return take_over_store(file, *folder); };
+    return read_operator_file(*pool).and_then(take_over).map([](bool has_put_marker) {
       if (has_put_marker) fmt::print("The store has its marker again.\n");
       fmt::print("The pool goes on with the store as it is now.\n");
     });

@@ -99,6 +99,15 @@ Result<> remember_store(const fs::path& folder, const std::string& location, con
   return write_note(folder, ServedStore{identity, location, folder.string()});
 }
 
+Result<std::string> recall_store(const fs::path& folder, const std::string& location) {
+  const Result<std::optional<ServedStore>> note = read_note<ServedStore>(folder);
+  if (!note) return fail(note.error());
+  const std::optional<ServedStore>& served = *note;
+  if (served && served->location == location) return served->identity;
+  return fail(Code::kInvalid, "{} is not the folder of a helper that holds anything for {}", folder.string(),
+              location);
+}
+
 bool serves_a_store(const fs::path& folder) {
   std::error_code unknown;
   return fs::exists(folder / ServedStore::kFile, unknown) || unknown;

@@ -19,6 +19,9 @@ Result<std::string> identify_store(Store& store);
 Result<> remember_store(const std::filesystem::path& folder, const std::string& location,
                         const std::string& identity);
 
+// What remember_store() has noted. kInvalid unless that was for a store at this location.
+Result<std::string> recall_store(const std::filesystem::path& folder, const std::string& location);
+
 // False only if the folder is known to hold nothing for any store.
 bool serves_a_store(const std::filesystem::path& folder);
 // For a folder that holds nothing any more.

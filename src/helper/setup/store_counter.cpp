@@ -75,6 +75,42 @@ Result<std::string> recall_identity(Store& store, const std::string& pool) {
   return std::string();
 }
 
+Result<bool> put_ids(Store& store, const std::string& identity, bool replaces) {
+  const std::vector<Store*> parts = store.parts();
+  const std::vector<std::string_view> ids = split(identity, '|');  // The last is empty.
+  bool is_put = false;
+  for (size_t i = 0; ids.size() == parts.size() + 1 && i < parts.size(); ++i) {
+    const Result<std::string> id = read_store_id(*parts[i]);
+    if (!id) return fail(id.error());
+    if (*id == ids[i] || (!id->empty() && !replaces)) continue;
+    // An empty mount point must not pass for a shard.
+    const Result<bool> is_there = parts[i]->list("").map([](const auto& files) { return !files.empty(); });
+    const Result<> put = is_there.and_then([&](bool it_is) -> Result<> {
+      if (!it_is) return fail(Code::kUnavailable, "shard {} is empty; is it mounted?", i + 1);
+      return parts[i]->put(kStoreMarker, {Buffer(std::string(ids[i]))});
+    });
+    if (!put) return fail(put.error());
+    is_put = true;
+  }
+  return is_put;
+}
+
+// Nothing in the store shows that it is this pool's, so an id that it has stays.
+Result<bool> put_marker_back_from(const PoolFile& pool, const fs::path& folder) {
+  const Result<std::string> identity = recall_store(folder, pool.store);
+  if (!identity) return fail(identity.error());
+  const Result<std::unique_ptr<Store>> store = open_store(pool.store, StoreAge::kMayBeNew);
+  if (!store) return fail(store.error());
+  const Result<std::vector<StoreEntry>> files = (*store)->list("");
+  if (!files) return fail(files.error());
+  const auto is_a_pools = [](const StoreEntry& file) {
+    return file.name == ".unfinished" || file.name == ".ballast";
+  };
+  if (std::ranges::none_of(*files, is_a_pools))
+    return fail(Code::kUnavailable, "no pool has used {}; is it mounted?", pool.store);
+  return put_ids(**store, *identity, false);
+}
+
 }  // namespace
 
 Result<bool> has_count(const fs::path& folder, const PoolFile& pool, Store& store) {
@@ -140,35 +176,32 @@ Result<bool> put_marker_back(const PoolFile& pool, bool replaces) {
   if (!store) return fail(store.error());
   const Result<std::string> identity = recall_identity(**store, id_of(pool));
   if (!identity) return fail(identity.error());
-  const std::vector<Store*> parts = (*store)->parts();
-  const std::vector<std::string_view> ids = split(*identity, '|');  // The last is empty.
-  bool is_put = false;
-  for (size_t i = 0; ids.size() == parts.size() + 1 && i < parts.size(); ++i) {
-    const Result<std::string> id = read_store_id(*parts[i]);
-    if (!id) return fail(id.error());
-    if (*id == ids[i] || (!id->empty() && !replaces)) continue;
-    // An empty mount point must not pass for a shard.
-    const Result<bool> is_there = parts[i]->list("").map([](const auto& files) { return !files.empty(); });
-    const Result<> put = is_there.and_then([&](bool it_is) -> Result<> {
-      if (!it_is) return fail(Code::kUnavailable, "shard {} is empty; is it mounted?", i + 1);
-      return parts[i]->put(kStoreMarker, {Buffer(std::string(ids[i]))});
-    });
-    if (!put) return fail(put.error());
-    is_put = true;
-  }
-  return is_put;
+  return put_ids(**store, *identity, replaces);
 }
 
-Result<bool> take_over_store(const PoolFile& pool) {
-  const Result<bool> is_put = put_marker_back(pool, true);
+Result<bool> take_over_store(const PoolFile& pool, const fs::path& helper_folder) {
+  const Result<bool> is_put =
+      helper_folder.empty() ? put_marker_back(pool, true) : put_marker_back_from(pool, helper_folder);
   if (!is_put) return is_put;
-  return open_store(pool.store, StoreAge::kMustExist).and_then([&](const std::unique_ptr<Store>& store) {
-    return check_marker_is_not_lost(*store)
-        .and_then([&] { return mark_store(*store); })
-        .and_then(
-            [&] { return store->put(fmt::format("{}/{}-{}", kTakeOvers, id_of(pool), random_name()), {}); })
-        .map([&] { return *is_put; });
-  });
+  return open_store(pool.store, StoreAge::kMustExist)
+      .and_then([&](const std::unique_ptr<Store>& store) {
+        return check_marker_is_not_lost(*store)
+            .and_then([&] { return mark_store(*store); })
+            .and_then([&] {
+              return store->put(fmt::format("{}/{}-{}", kTakeOvers, id_of(pool), random_name()), {});
+            })
+            .map([&] { return *is_put; });
+      })
+      .map_error([&](Error error) {
+        if (helper_folder.empty() && error.message.find(kMarkerAdvice) != std::string::npos) {
+          error.message = fmt::format(
+              "{} lacks its marker, and no count there shows its id; is it mounted? If so, give "
+              "--helper-folder with the folder of a helper that has not drained. If all have drained, "
+              "create an empty {} in it",
+              pool.store, kStoreMarker);
+        }
+        return error;
+      });
 }
 
 }  // namespace tp

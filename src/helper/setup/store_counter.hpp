@@ -30,6 +30,7 @@ Result<> check_marker_is_not_lost(Store& store);
 Result<bool> put_marker_back(const PoolFile& pool, bool replaces);
 
 // The operator's word that the store, as it is now, is the pool's. True if that put its marker back.
-Result<bool> take_over_store(const PoolFile& pool);
+// Earlier releases left no counts, so the id can also come from a `helper_folder`.
+Result<bool> take_over_store(const PoolFile& pool, const std::filesystem::path& helper_folder);
 
 }  // namespace tp
