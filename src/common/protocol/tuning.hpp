@@ -33,9 +33,8 @@ constexpr uint64_t kLongSyncBytes = uint64_t{16}
 constexpr size_t kCallsAtOnce = 3;          // With one question.
 constexpr Duration kRetryPause = 2ms;       // Times the failures in a row.
 constexpr Duration kMemory = 5s;            // Of a helper's speed, or of an uplink's failure.
-constexpr Duration kLongestRest = 30s;      // Of a helper that keeps failing.
+constexpr Duration kLongestRest = 30s;      // Of a helper that keeps failing, and of a queued call.
 constexpr Duration kLongestSilence = 10s;   // Of more helpers than may be faulty, before others are asked.
-constexpr Duration kLongestPrepare = 30s;   // In an overload, asking anew would only lose its place.
 
 // Choosing helpers.
 constexpr size_t kBlocksForAHelper = 32;

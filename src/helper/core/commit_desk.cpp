@@ -108,7 +108,7 @@ Task<Decisions> CommitDesk::propose(RunRef run, const StepName& step, const std:
 // fail.
 Task<Decisions> CommitDesk::prepare_in_turn(RunRef run, const StepName& step,
                                             const std::vector<Proposal>& proposals) {
-  const Instant given_up = node_.loop.now() + kLongestPrepare - kAnswerBy;
+  const Instant given_up = node_.loop.now() + kLongestRest - kAnswerBy;
   const auto gate = gates_.try_emplace(step.run, node_.loop, kPreparesAtOnce).first;
   ++gate->second.users;
   const std::shared_ptr<void> leave(nullptr, [this, gate](void* /*nothing*/) {

@@ -31,7 +31,7 @@ class Batches {
   // A batch that is stuck must not keep the next ones waiting. They may go to the same helper, and a commit
   // has no time to wait for it twice.
   static constexpr Duration kLongestTurn = std::same_as<Request, CommitBlocks> ? kLeastLate : kMostLate;
-  static constexpr Duration kLongestTry = std::same_as<Request, CommitBlocks> ? kMemory : kLongestPrepare;
+  static constexpr Duration kLongestTry = std::same_as<Request, CommitBlocks> ? kMemory : kLongestRest;
 
   using Name = std::pair<StepName, RecordKey>;
   struct Item {

@@ -232,7 +232,7 @@ void PoolCalls::call(Asking& asking, const Address& to) {
   const auto is_awaited = [life = std::weak_ptr(asking.life)](const auto& tell) { tell(!life.expired()); };
   rpc_.call_raw(
       link, question.type, question.request,
-      {.patience = question.type == PrepareBlocks::kType ? kLongestPrepare : kMemory,
+      {.patience = question.type == PrepareBlocks::kType ? kLongestRest : kMemory,
        .on_progress = note_word,
        .is_awaited = is_awaited},
       [this, link, to, was_resting, race = asking.race, began = made.began, is_vote = question.is_vote,
