@@ -60,6 +60,7 @@ A keeper that cannot reach another refuses to promise. Otherwise a cut between t
 ## Ballast
 
 The oldest helper writes it for all, smallest piece first, and only while a pack keeps asking. A pack that waits for it holds no writer, so next steps go on, and a drainer passes it on.
+If that helper is [slow or finds no room](bugs/one-bad-mount-stopped-the-ballast.md), f others write too.
 A lease in the store would have done too, but needs a clock, and a write when there may be no room.
 
 ## What is left

@@ -1,5 +1,6 @@
 """The ballast that keeps room for a run's next step: when it is there, and in stores of every kind."""
 
+import errno
 import itertools
 import time
 
@@ -7,6 +8,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from faults.rig.shim import Call
 from faults.test_space import (BLOCK, BLOCKS, MIB, fill, leaving_gaps, open_noise,
                                save_step, send, small_disk, step_ballast)
 from support.bucket import serve_bucket
@@ -123,3 +125,24 @@ def test_the_filler_of_an_earlier_release_gives_its_room_to_its_step(disk, make_
         save_step(run, 0, BLOCKS)
         tidepool.results(str(disk / "store"))["large"].wait(0, timeout=30)
     assert not list(folder.glob("*.reserve"))
+
+
+BAD_MOUNTS = {"full": (Call.WRITE, {"error": errno.ENOSPC}),
+              "slow": (Call.SYNC, {"delay_s": 3}),
+              "hung": (Call.ANY_FILE, {"delay_s": 600})}
+
+
+@pytest.mark.parametrize("mount", BAD_MOUNTS)
+def test_steps_behind_a_gap_are_stored_though_the_oldest_helper_has_a_bad_mount(make_site, mount):
+    site = make_site(5, options=["--staging-limit", "32MiB"])
+    calls, fault = BAD_MOUNTS[mount]
+    with leaving_gaps(site) as client:
+        run = open_noise(client)
+        site.running()[0].shim.set(calls, site.store, **fault)
+        for step in range(1, 61):  # Their copies are one and a half times all staging space.
+            time.sleep(0.3)
+            for block in range(BLOCKS):
+                began = time.monotonic()
+                while not send(run, step, block):
+                    assert time.monotonic() - began < 2, f"step {step}: {tidepool.last_error()}"
+        site.mend_files()

@@ -3,13 +3,15 @@
 #include "common/store/ballast.hpp"
 #include "helper/hold/if_up.hpp"
 #include "helper/hold/pack_rules.hpp"
+#include "helper/node/spread.hpp"
 
 namespace tp {
 namespace {
 
 constexpr Duration kWishLasts = 2s;  // A pack that waits asks again well within that.
 constexpr Duration kWishPatience = 1s;
-constexpr Duration kLongestPiece = 30s;  // Then its mount may hang, and the next helper is asked.
+constexpr Duration kSlowPiece = 1s;
+constexpr Duration kLongestPiece = 30s;  // Then its mount may hang, and it counts as a grower no longer.
 constexpr Duration kPacksFirst = 200ms;  // At most, before each piece.
 constexpr Duration kPackingPoll = 20ms;
 
@@ -20,44 +22,57 @@ BallastGrower::BallastGrower(Node& node, std::function<bool()> is_packing, std::
   node_.serve(this, &BallastGrower::on_grow);
 }
 
-// The same for all helpers, but for the last: itself, in case the others are faulty.
-std::vector<Address> BallastGrower::growers() const {
+// The same for all helpers, and more than may be faulty.
+std::vector<Identity> BallastGrower::growers() const {
   const Directory& pool = node_.directory;
-  std::vector<Address> growers;
+  std::vector<const Identity*> candidates;
   const auto add = [&](const HelperEntry& helper) {
-    if (growers.size() <= pool.failures() && if_up(pool, helper.identity.incarnation) != nullptr)
-      growers.push_back(helper.identity.address);
+    if (if_up(pool, helper.identity.incarnation) != nullptr) candidates.push_back(&helper.identity);
   };
   for (const HelperEntry* helper : pool.by_age()) add(*helper);
-  if (growers.empty()) {  // The pool stops, so no drainer can pass its packs on.
+  if (candidates.empty()) {  // The pool stops, so no drainer can pass its packs on.
     for (const auto& [id, helper] : pool.helpers()) add(helper);
   }
-  if (std::ranges::count(growers, node_.self.address) == 0) growers.push_back(node_.self.address);
-  return growers;
+  return spread_over_domains(candidates, pool.failures() + 1);
 }
 
-Task<Result<>> BallastGrower::wish(uint64_t bytes) {
+Task<Result<GrowBallast::Reply>> BallastGrower::ask(Address grower, uint64_t bytes) {
   const GrowBallast request{bytes};
-  const std::vector<Address> all = growers();
-  Result<> outcome;
-  for (const Address& grower : all) {
-    const Inbox<Answer<NoReply>> answers(node_.loop);
-    node_.ask(grower, request, kWishPatience, answers);
-    const Answer<NoReply> answer = co_await answers;
-    outcome = answer.result.map([](NoReply /*nothing*/) {});
-    if (outcome || outcome.error().code == Code::kNoSpace || outcome.error().code == Code::kDenied) break;
+  const Inbox<Answer<GrowBallast::Reply>> answers(node_.loop);
+  node_.ask(grower, request, kWishPatience, answers);
+  const Answer<GrowBallast::Reply> answer = co_await answers;
+  co_return answer.result;
+}
+
+// A grower that is slow or finds no room may only have a bad mount, so the next is asked too. If they all
+// are, it is the store, to which further writers would only add.
+Task<Result<>> BallastGrower::wish(uint64_t bytes) {
+  const std::vector<Identity> all = growers();
+  bool is_growing = false;
+  std::optional<Error> refusal;
+  for (const Identity& grower : all) {
+    const Result<GrowBallast::Reply> reply = co_await ask(grower.address, bytes);
+    is_growing |= reply.has_value();
+    if (reply && !reply->is_slow) break;
+    if (!reply && (reply.error().code == Code::kNoSpace || reply.error().code == Code::kDenied))
+      refusal = reply.error();
   }
-  co_return outcome;
+  if (is_growing) co_return Result<>();
+  if (refusal) co_return fail(*refusal);
+  const Result<GrowBallast::Reply> own = co_await ask(node_.self.address, bytes);
+  co_return own.map([](GrowBallast::Reply /*reply*/) {});
 }
 
 void BallastGrower::on_grow(const GrowBallast& request, const Caller& caller) {
   const Instant now = node_.loop.now();
-  if (piece_began_ && now - *piece_began_ > kLongestPiece)
-    return caller.refuse({Code::kUnavailable, "the store is slow"});
+  const Duration piece_has_taken = now - piece_began_.value_or(now);
+  if (piece_has_taken > kLongestPiece) return caller.refuse({Code::kUnavailable, "the store is slow"});
   wishes_[request.bytes] = now;
   if (!std::exchange(is_growing_, true)) scope_.spawn(grow());
-  const bool has_failed = !last_piece_ && now - last_piece_ended_ < kWishLasts;
-  has_failed ? caller.refuse(last_piece_.error()) : caller.reply(NoReply());
+  const bool last_piece_tells = now - last_piece_ended_ < kWishLasts;
+  if (last_piece_tells && !last_piece_) return caller.refuse(last_piece_.error());
+  caller.reply(
+      GrowBallast::Reply{piece_has_taken > kSlowPiece || (last_piece_tells && last_piece_was_slow_)});
 }
 
 Task<> BallastGrower::grow() {
@@ -70,7 +85,7 @@ Task<> BallastGrower::grow() {
     piece_began_ = node_.loop.now();
     const Result<bool> is_whole =
         co_await node_.in_store(Lane::kBulk, grow_step_ballast, bytes, node_.loop.random());
-    piece_began_.reset();
+    last_piece_was_slow_ = node_.loop.now() - *std::exchange(piece_began_, std::nullopt) > kSlowPiece;
     last_piece_ = is_whole.map([](bool /*is_whole*/) {});
     last_piece_ended_ = node_.loop.now();
     if (is_whole == false) {

@@ -142,7 +142,10 @@ struct TidyAfterMe {
 // The answer comes at once, and is the error of the last piece if that has failed.
 struct GrowBallast {
   static constexpr uint16_t kType = 119;
-  using Reply = NoReply;
+  struct Reply {
+    bool is_slow = false;  // At the piece that it writes, or the last.
+    MSGPACK_DEFINE(is_slow)
+  };
   uint64_t bytes = 0;
   MSGPACK_DEFINE(bytes)
 };
