@@ -188,8 +188,8 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   writes.wait();
   announce_phase(config.dir, HelperPhase::kDrained);
   spdlog::info("drained; {} may be deleted", config.dir);
-  ualarm(kWorkersGraceUs, 0);
   if (const std::optional<Error> refusal = store.refusal()) return fail(*refusal);
+  ualarm(kWorkersGraceUs, 0);  // It exits with 0, and so short a one could overtake an error.
   return {};
 }
 
