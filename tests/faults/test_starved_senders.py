@@ -102,6 +102,6 @@ def test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds(make_dri
     assert slowest <= 2 and in_doubt == 0
 
 
-def test_so_are_1200(make_drill):
+def test_1200_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds(make_drill):
     slowest, in_doubt = burst_on_one_core(make_drill(4).site, 24)
     assert slowest <= 2 and in_doubt == 0

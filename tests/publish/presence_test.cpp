@@ -154,7 +154,7 @@ TEST_F(Confirming, HoldersThatLosePowerJustBeforeTheVoteEndsAreMissed) {
   EXPECT_FALSE(is_confirmed(1s));
 }
 
-TEST_F(Confirming, SoAreSlowOnes) {
+TEST_F(Confirming, SlowHoldersThatLosePowerJustBeforeTheVoteEndsAreMissed) {
   {
     const sim::Undo slow = pool.holders[0].process.pause();
     presence.ask(pool.incarnation(0), asker.loop.now());
@@ -166,7 +166,7 @@ TEST_F(Confirming, SoAreSlowOnes) {
   EXPECT_FALSE(is_confirmed(1s));
 }
 
-TEST_F(Confirming, SoIsTheHolderOfAnotherRecordOfTheStripe) {
+TEST_F(Confirming, AHolderOfAnotherRecordOfTheStripeThatHasJustLostPowerIsMissed) {
   const RecordKey key = pool.key(pool.save_stripe({0, 2}, 1));
   pool.hang_store();
   const sim::Undo not_rebuilt_yet = pool.holders[1].site.stuck_disk.impose();
