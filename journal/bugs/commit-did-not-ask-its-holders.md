@@ -38,6 +38,12 @@ A larger *H* makes the event rarer, and `--failures 2` offers that. Waiting for 
 The second run also has no outcome of its own. It ends as a third does, in which *H* is lost just after *t*: the limit that two copies cannot bear two losses at once.
 `status` reports the block as lost, its step waits, and sending it again repairs it.
 
+A second reader tried three ways round it, and none works:
+
+- *The rank keeps the bytes, so that it is in H and d is 0.* They are then on no disk that outlives its job. To keep them until they are stored, it needs unbounded memory while the store is down, or must stop sending.
+- *The rank stays on its links to the holders, and takes a closed one for a loss.* A power loss closes none, which is point 3.
+- *SAVED is provisional until `flush`.* That is the further check, and its own answer has the gap.
+
 ## Still open
 
 A holder that no longer has the block vouches for those that it gave it to. With the store down, a drainer passes its records to two other helpers. If both lose their disks between that and the commit's answer, the block is SAVED with no copy.

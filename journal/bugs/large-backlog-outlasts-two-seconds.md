@@ -1,13 +1,13 @@
 # The repair of a large backlog outlasts 2 s
 
-No fix is thought to exist. The proof below awaits a second reader.
+Open. No pool can promise every gap, but the case that was found [can be fixed](#what-a-second-reader-found).
 
 **Found** by the tester of the core, with the store down and over 1 GB on each helper. A second disk that was lost 2 s after the first destroyed blocks.
 
 **Cause.** Repair goes at the pace of the disks, and only the staging limit bounds what it has to move. [No gap can be promised](../repair-never-waits-for-the-store.md#why-no-gap-can-be-promised) in a pool that bears one failure.
 That entry also has the attempt that wrote a quarter less, and still lost blocks in one run of three.
 
-## Why no fix exists
+## Why no gap can be promised
 
 The claim: a pool that bears one failure cannot promise, for any fixed gap T, to outlive a second loss T after the first while the store is down.
 
@@ -18,6 +18,16 @@ The claim: a pool that bears one failure cannot promise, for any fixed gap T, to
 5. For a given T, the pool must keep every pair's X under R T. It can do that only by refusing blocks, or by a third copy before it acknowledges them, which is point 2. Refusing stops every simulation early in an outage of the store, and R is not known beforehand: a disk or link may be slow just then.
 
 A third copy of blocks that have waited long would shrink X in an outage, but not in a burst. It takes half as much room again, so that ranks stop sooner. It changes the odds and not the claim.
+
+## What a second reader found
+
+Points 1 to 4 stand, and so does the claim where nothing is known of R. But that covers less than this bug, in which sound disks of a known speed lost the race against a backlog that had lain idle for long.
+
+Point 5 offers two ways to bound X, and there is a third that joins them. Give each block its further copy or parity *after* its acknowledgement, unless the store has taken it by then, and answer BUSY only while the blocks that still lack it exceed R T.
+X then depends on how fast blocks come, and no longer on how long the store has been down. An outage stops no simulation early: it slows them to the pace of that work, and in stripes of six it takes a seventh more room, not a half.
+R can be the speed that the helpers have lately measured. A disk that is far slower just then is a further fault, as is a second loss before the first can be noticed.
+
+Its price is a longer stall in a burst that exceeds R T. Without the BUSY there is no such price, and only the last burst is exposed. Neither is built or measured. So this is a trade that has yet to be made, and the bug stays open.
 
 **By default** the pool is safe within its promise of one failure. Repair begins at once and never waits for the store, `status` and the metrics give the exposed bytes, and a block that two losses have destroyed is reported, is never published as whole, and is taken again if it is resent.
 
