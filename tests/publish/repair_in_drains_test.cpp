@@ -47,6 +47,37 @@ TEST_P(Outage, ThePartnerOfADrainerWithAStuckDiskMakesTheCopy) {
   EXPECT_EQ(pool.domains_with(slot), "ac");
 }
 
+TEST(Repair, AFileIsRemovedThoughItsWriteFailsAfterItsRecordsWerePassedOn) {
+  HolderPool pool("abcd");
+  Holder& drainer = pool.holders[0];
+  sim::Files& files = pool.world.files;
+  const StepName step = pool.step;
+  pool.save_on({0, 2, 3});
+  // A record that nobody can take or write yet keeps the drainer from handing on its writes.
+  pool.step.run.name = "other";
+  pool.save(0, 1);
+  pool.outage.push_back(pool.holders[1].site.no_store.impose());
+  for (const size_t number : {2, 3}) pool.outage.push_back(pool.holders[number].site.full_disk.impose());
+  pool.outage.push_back(drainer.site.slow_store.impose());
+  std::string late;
+  files.on_change = [&](const std::string& key, Duration /*began*/) {
+    if (!late.empty() || !key.starts_with(layout::step_file(step.run, 0, prefix_of(pool.incarnation(0)))))
+      return;
+    late = key;
+    EXPECT_THAT(drainer.depot.holdings().of(step), IsEmpty());
+    EXPECT_TRUE(files.put(layout::deleted(step.run), {}));
+    pool.outage.push_back(drainer.site.no_store.impose());
+  };
+  pool.begin_drain(0);
+  for (Duration waited = 0s; late.empty() && waited < 30s; waited += 20ms) pool.wait(20ms);
+  ASSERT_TRUE(files.has(late));
+  pool.wait(4s);
+  pool.outage.clear();
+  ASSERT_TRUE(pool.drain(0));
+  pool.wait(30s);
+  EXPECT_FALSE(files.has(late));
+}
+
 TEST(Repair, APoolThatStopsRebuildsARecordWhileItsSiblingsGoToTheStore) {
   for (uint64_t seed = 1; seed <= 50; ++seed) {
     HolderPool pool("abcdefg", seed);

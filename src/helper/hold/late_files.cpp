@@ -30,6 +30,8 @@ LateFiles::DutyRef LateFiles::add(const StepName& step) {
 
 std::shared_ptr<void> LateFiles::note_write(const StepName& step) { return add(step); }
 
+void LateFiles::note_failed_write(const StepName& step) { scope_.spawn(tidy(add(step))); }
+
 std::vector<LateFiles::DutyRef> LateFiles::duties() const {
   std::vector<DutyRef> open;
   for (const std::weak_ptr<Duty>& entry : duties_) {

@@ -13,6 +13,8 @@ class LateFiles {
 
   // Keep what it gives from before a file of the step is written until the step has been looked at after it.
   [[nodiscard]] std::shared_ptr<void> note_write(const StepName& step);
+  // A write that fails may still leave a file. For one that no further write of this helper follows.
+  void note_failed_write(const StepName& step);
   // Call it once the node is draining. It hands on its duties whenever it `has_nothing_else`.
   void drain(std::function<bool()> has_nothing_else);
   // True while it has one that it has not handed on, unless the store hangs.

@@ -379,6 +379,7 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   if (!written && written.error().code == Code::kCorrupt) {
     for (const HeldRef& held : pack.held) holdings_.uncache(*held);  // The next try reads them from the disk.
   }
+  if (!written && is_gone(*reminder)) late_files_.note_failed_write(step);  // A drainer has passed it on.
   if (!written) co_return written;
   node_.count("packs_written");
   node_.count("pack_bytes_written", bytes);
