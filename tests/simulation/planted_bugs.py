@@ -75,7 +75,11 @@ def first_failure(program: Path, bug: Bug, first: int, seeds: int, jobs: int = 1
 
 
 def is_caught(bug: Bug, builder: Builder, scratch: Path, jobs: int) -> bool:
-    program = builder.build(bug, scratch)
+    try:
+        program = builder.build(bug, scratch)
+    except subprocess.CalledProcessError:  # The others must still get their verdicts.
+        print(f"{bug.name:48}DOES NOT BUILD", flush=True)
+        return False
     failure = (first_failure(program, bug, 1, FIRST_SEEDS)
                or first_failure(program, bug, FIRST_SEEDS + 1, MOST_SEEDS - FIRST_SEEDS, jobs))
     if failure is None:
