@@ -40,6 +40,14 @@ TEST_F(RunNames, ALatePointerIsNoRun) {
   EXPECT_EQ(listed().size(), 2);
 }
 
+TEST_F(RunNames, ADeclarationIsConfirmedOnlyByItsOwnPointer) {
+  const RunId orphan = must(write_declaration(*store_, run_with(1))).declaration.id;
+  EXPECT_TRUE(fails_with(confirm_run_name(*store_, orphan), Code::kUnavailable));
+  const RunId named = must(declare_run(*store_, run_with(2))).declaration.id;
+  EXPECT_TRUE(fails_with(confirm_run_name(*store_, orphan), Code::kNotFound));
+  must(confirm_run_name(*store_, named));
+}
+
 TEST_F(RunNames, TheLoserOfARaceGetsTheWinnersRunAndLeavesNothing) {
   const RunInfo loser = must(write_declaration(*store_, run_with(1)));
   must(declare_run(*store_, run_with(2)));

@@ -334,6 +334,16 @@ Result<> discard_declaration(Store& store, const RunId& run) {
   return store.remove(layout::declaration(run)).and_then([&] { return store.remove(layout::intact(run)); });
 }
 
+Result<> confirm_run_name(Store& store, const RunId& run) {
+  const Result<Pointers> pointers = list_pointers(store, run.by_name());
+  const Named current = find_current(store, run.by_name(), pointers);
+  if (is_not_found(current.info))
+    return fail(Code::kUnavailable, "{} has yet to get its name", to_string(run));
+  if (!current.info) return fail(current.info.error());
+  if (!run.finds(current.id)) return name_is_taken(run);
+  return sync_pointers(store, run, *pointers);
+}
+
 Result<RunInfo> declare_run(Store& store, RunInfo mine) {
   const RunId run = mine.declaration.id;
   return find_or_write_declaration(store, std::move(mine)).and_then([&](RunInfo&& info) {

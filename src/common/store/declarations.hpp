@@ -22,6 +22,9 @@ Result<RunInfo> write_declaration(Store& store, RunInfo mine);
 Result<RunInfo> claim_run_name(Store& store, const RunInfo& mine, bool had_no_folder = false);
 // In place of the second half.
 Result<> discard_declaration(Store& store, const RunId& run);
+// For a caller that has come by a declaration's uid, and not by its name. Succeeds once the name durably
+// stands for `run`. kNotFound if it stands for another, and kUnavailable if for none so far.
+Result<> confirm_run_name(Store& store, const RunId& run);
 
 // Like write_declaration(), for a uid that rivals derive alike. It gives the first's.
 Result<RunInfo> declare_with_uid(Store& store, RunInfo mine);

@@ -55,6 +55,12 @@ Result<NameSeen> look_at_name(Store& store, const RunId& id, const Principal& wh
   return check_owner(id.name, left->owner, who).map([&] { return NameSeen{std::move(*left)}; });
 }
 
+Result<RunEntry> look_at_uid(Store& store, const RunId& id, const PoolName& pool) {
+  Result<RunEntry> run = recall_run(store, id, pool);
+  if (!run || run->closed() || run->ledger.number > 0) return run;
+  return confirm_run_name(store, run->declaration.id).and_then([&] { return std::move(run); });
+}
+
 Result<RunInfo> draft_in_store(Store& store, const Declaration& declaration, const Principal& who,
                                const NameSeen& seen, int64_t unix_ms, const Result<>& may_be_new) {
   const RunId id = declaration.id.by_name();

@@ -17,6 +17,10 @@ struct NameSeen {
 // kConflict if another pool has the run. Blocks.
 Result<NameSeen> look_at_name(Store& store, const RunId& id, const Principal& who, const PoolName& pool);
 
+// Like recall_run(), to give the run members. A declaration that has never had any counts only with its
+// pointer, which its opener may not have made durable. Blocks.
+Result<RunEntry> look_at_uid(Store& store, const RunId& id, const PoolName& pool);
+
 // A run is declared in two calls, which block. Between them the caller asks whether a sender still waits, so
 // that no request, however late, declares a run that has left the store again.
 //

@@ -306,7 +306,7 @@ Task<Result<RunEntry>> Opener::find_or_declare(ArrangeRun& request, Instant dead
     if (node_.loop.now() >= deadline) co_return fail(Code::kUnavailable, "many runs are being opened");
     if (const Result<> fits = admission_.check_entering(request.user); !fits) co_return fail(fits.error());
     if (!request.declaration) {
-      const auto reading = node_.in_store(Lane::kControl, recall_run, request.run, node_.pool);
+      const auto reading = node_.in_store(Lane::kControl, look_at_uid, request.run, node_.pool);
       co_return co_await await_store(reading);
     }
     const auto looking = node_.in_store(Lane::kControl, look_at_name, request.run, who, node_.pool);
