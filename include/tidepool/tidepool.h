@@ -2,8 +2,8 @@
  * is in <tidepool/steps.h>, and reading in <tidepool/results.h>.
  *
  * Any thread may call any function, except that nothing may overlap or follow tidepool_free(). The library
- * installs no signal handler, raises no SIGPIPE and never starts an exit. Its threads keep no process alive.
- * After fork() the child must connect anew.
+ * installs no signal handler before the exit, raises no SIGPIPE and never starts an exit. Its threads keep no
+ * process alive. After fork() the child must connect anew.
  *
  * Set each struct's `struct_size` to its sizeof, and zero what you do not use: zero is always the default.
  * Later versions only append members. No call keeps a pointer that it was given. */
@@ -242,7 +242,7 @@ TIDEPOOL_API const char* tidepool_run(const tidepool_sim* sim);
 
 /* One attempt to save a block, answered within 2 s. TIDEPOOL_OK means saved. Repeat the call after
  * TIDEPOOL_BUSY or TIDEPOOL_IN_DOUBT. The values must not change during the call. TIDEPOOL_BUSY says
- * that no send of this connection has saved the block, or will. Another process may have.
+ * that no send of this connection has saved the block, or will, nor any before it opened the run.
  *
  * Once the pool knows that the run cannot be published, the next send or put is refused with the cause, and
  * so is the next flush or close. Only the last two tell that ranks disagree on a step's time or cycle. */

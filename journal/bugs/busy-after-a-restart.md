@@ -2,7 +2,7 @@
 
 **Found** by comparing the manual's pages. One said that BUSY means that the block is not saved, and another that a different process may have saved it.
 
-**The second is right, and no fix is possible.** Take a new process that sends a block while no helper answers. In one history an earlier process has saved that block, and in another none has. The new process sees the same in both,
+**The second was right, and at first no fix seemed possible.** Take a new process that sends a block while no helper answers. In one history an earlier process has saved that block, and in another none has. The new process sees the same in both,
 so it answers the same. If BUSY had to mean that nobody has saved the block, it would have to answer IN_DOUBT in both. Every first send in an outage would then be neither acknowledged nor refused.
 Asking the ledger before each BUSY fails in the same outage, and adds work to a pool that is refusing it.
 
@@ -15,5 +15,18 @@ Asking the ledger before each BUSY fails in the same outage, and adds work to a 
 That argument does not hold for a pool that is only full. A rank now takes the count of published steps from the answer that it gets as it joins the run, or while it is blocked. A block of such a step is compared with the published one, and needs no room.
 The test is `test_a_restart_at_the_quota_is_not_told_that_a_published_block_is_busy`.
 
-A saved block of an unpublished step can still get BUSY. Its vote alone must not give SAVED, since its copies may be lost, and sending it again is what repairs that. IN_DOUBT would be true, but would take a read of the ledger for each refusal.
-`test_nor_that_a_saved_block_of_an_unpublished_step_is` is expected to fail.
+## A process that has opened the run
+
+The first argument takes a process that has heard nothing. But it has opened the run, and so has heard from the ledger. That answer now has the set of blocks with a vote in any member of a quorum, at about a bit each, and `open` waits for it.
+A ledger that has lost its quorum gives none. To fail `open` then was tried, and kept jobs from buffering through a repair. So a named run is opened after 3 s all the same, and until the answer comes any block may have a vote.
+Such a block is never BUSY. It is sent as any other, since that repairs lost copies. If it finds no room, the rank reads its vote and has a copy looked for, and answers SAVED or a conflict.
+Failing that it is IN_DOUBT, as is the ending of a whole step, whose parts may be lost. Other blocks are still BUSY.
+
+`open` takes no further message. The set is empty as a job starts, and has at most the 524,288 blocks that may be open. `test_nor_that_a_saved_block_of_an_unpublished_step_is` shows it.
+
+## What has no fix
+
+A rival that saves the block after this process has opened the run. Let the pool fall silent, and the process send. In one history the rival has saved the block just before the silence, and in another there is no rival. The process has had the same messages in both:
+to tell it of each save first would make a rival's SAVED wait for a process that may be paused. So it answers the same, within 2 s. IN_DOUBT in both would leave every send in an outage neither acknowledged nor refused.
+
+BUSY is safe there. A retry is SAVED if its values are the rival's, and a conflict if not. `test_nor_that_a_block_is_which_a_rival_has_saved_since` is expected to fail.

@@ -32,9 +32,20 @@ An independent test found that the first thread still ended with 0 if an exit ha
 
 **Cost.** A watchdog ends the process after up to 60 s, where 598ee29 ended at once and dropped the puts.
 
-**What is left.** A handler that has interrupted `malloc` holds a lock that saving the puts needs, and the library cannot see that it does. `test_exit_from_a_signal_handler_that_has_interrupted_malloc_ends` is expected to fail.
-A probe of the lock from another thread could only time out, which a busy thread does too, and the one way out is `_exit`. That would skip the exit handlers of programs that are sound.
-Even a perfect probe would not do. A trial build took every exit for an interrupted one, and so only polled, without allocating. It still hung, in glibc's `exit`, which itself frees the list of handlers once there have been over 32. The spare handlers alone are more.
+## An exit inside `malloc`
+
+A handler that has interrupted `malloc` holds a lock that saving the puts needs. A trial build that never allocated still hung, in glibc's `exit`, which frees the list of handlers once there have been over 32. The spare handlers alone are more.
+POSIX does not allow that call, and the puts cannot be saved. But the process can end, and say so.
+
+| Way to see it | Outcome |
+|---|---|
+| A connection's thread counts signs of life from the exit | It may be waiting for the same lock, and has gone if the pool is closed |
+| A thread for the purpose | Every process would have one more, for its whole life |
+| A timer that sends SIGKILL | It says nothing, and kills a job that was suspended during its exit |
+| The exiting thread takes each arena's lock, by `mallinfo2`, under a timer's signal | Chosen |
+
+The signal's handler counts ticks in which the thread has done no work. After 16 of them, which is 4 s, it prints a line and calls `_exit`, with 120 in place of 0. A sound program is through before the first tick, and keeps all its exit handlers.
+`test_exit_from_a_signal_handler_that_has_interrupted_malloc_ends` shows it. An exit handler of the program's own that allocates, and runs before the library's, hangs as it would without the library.
 
 ## Workers of Python 3.13
 

@@ -13,5 +13,7 @@
 **Then** a close that took over 10 s was still left in silence, since closing shows no headway. So was any close, if the helper's look at the store failed or took over a second.
 The writer now waits for a close for all of its 60 s, and says so if it leaves first. That is the case of 13 s in `test_finish_waits_for_a_slow_close`.
 
-**What is left.** `finish` still returns before the close if publishing stands still, as it does if a slower rank has blocks to send. It may wait for no other rank, so it can never mean that the run is closed. Waiting without limit would hold a job's machines for as long as the store is down, with all its data saved.
-`test_and_for_publishing_that_stands_still` is expected to fail.
+**Those limits** still let `finish` return first if publishing stood still. They are gone: once every step is complete, `finish` waits for the close under its caller's timeout, as `flush` does, and says so each minute.
+It waits for no peer. Each rank flushes before it asks, so the last one finds the steps complete, and the job cannot end before the close. A step with a lost block needs a writer, and keeps the old limits, as does a `close` after a `finish` that has timed out.
+
+The price is that a job holds its machines through an outage of the store, unless it sets a timeout. `test_and_for_publishing_that_stands_still` and `tests/writer/finishing_test.cpp` show it.

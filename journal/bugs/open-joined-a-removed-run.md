@@ -8,7 +8,9 @@
 
 At first `open` also waited while the store was down. That broke the promise that sends go on in an outage, for ranks that open late. So a run with a live ledger is still joined if every look fails, or none ends in 4 s.
 
-**What is left.** A job that is run again during an outage, before its removed run has gone idle, joins that run. Nothing can tell it from a late rank. Its new blocks go aside, and it gets `Closed` once the store is back.
+**That left** a job that was run again during an outage, before its removed run had gone idle. The helper cannot tell it from a late rank, but the rank can, since it has its [launch's key](../computed-runs.md).
+The answer now says that the store has not shown the run. The rank goes on if the run's name has its key, or the roster has it from a peer. Otherwise it waits for the store.
+A plain process waits even for a run that it has opened itself: a notebook removes a run and writes it again in one process. `test_a_job_does_not_join_a_removed_run_while_the_store_is_down` and the test before it show both sides.
 
 **Test.** In `tests/cli/test_reused_names.py`, `test_every_job_of_a_removed_name_gets_a_new_run` and `test_a_slow_store_is_not_taken_to_have_the_run`.
 

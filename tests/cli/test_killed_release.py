@@ -287,7 +287,7 @@ def test_a_block_is_not_saved_anew_before_its_members_have_started(resumed):
     migrate(resumed, *OLD, *NEW)
     resumed.start(*OLD)
     run = open_run(resumed.file, run="r")
-    assert send_other_values(run) == tidepool.Outcome.BUSY
+    assert send_other_values(run) == tidepool.Outcome.IN_DOUBT
     resumed.start(*NEW)
     assert_is_whole(resumed)
 

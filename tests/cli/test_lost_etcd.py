@@ -69,7 +69,7 @@ def test_new_helpers_wait_for_those_that_have_the_votes(cluster):
     cluster.start(*OLD)
     run = open_run(cluster.file, run="r")
     other = field_at(7)[:EDGE]
-    assert run.send(1, "rho", block=0, start=(0, 0, 0), data=other) == tidepool.Outcome.BUSY
+    assert run.send(1, "rho", block=0, start=(0, 0, 0), data=other) == tidepool.Outcome.IN_DOUBT
     assert {helper["id"] for helper in cluster.helpers("silent")} == set(NEW)
     cluster.start(*NEW)
     go_on(cluster)

@@ -83,7 +83,7 @@ def test_a_repeat_without_some_folders_leaves_one_ledger(resumed, tmp_path):
     migrate(resumed, *NEW)
     resumed.start(*OLD)
     run = open_run(resumed.file, run="r")
-    assert [send_other_values(run) for _ in range(3)] == [tidepool.Outcome.BUSY] * 3
+    assert [send_other_values(run) for _ in range(3)] == [tidepool.Outcome.IN_DOUBT] * 3
     resumed.start(*NEW)
     assert_is_whole(resumed)
 

@@ -168,7 +168,7 @@ def test_a_copy_saves_no_block_while_the_copies_of_the_members_are_starting(make
         # Its etcd still lists the first pool's members, but no block goes to them once their leases end.
         wait_until(lambda: active_in(file) == helpers - members, 60, "the copied leases to end")
         rival = open_run(file, run="r")
-        assert send_other_values(rival, 1) == tidepool.Outcome.BUSY
+        assert send_other_values(rival, 1) == tidepool.Outcome.IN_DOUBT
     ends_in_conflict(rival, 1)
     save(run, 0, [2, 3])
     save(run, 1)
@@ -200,7 +200,7 @@ def test_a_pool_on_a_copy_of_etcd_saves_no_block(tmp_path):
         second.start("s2", "s3")
         wait_until(lambda: active_in(second.file) == {"s2", "s3"}, 60, "the copied leases to end")
         rival = open_run(second.file, run="r")
-        assert send_other_values(rival, 1) == tidepool.Outcome.BUSY
+        assert send_other_values(rival, 1) == tidepool.Outcome.IN_DOUBT
         second.kill()
         save(run, 0, [2, 3])
         save(run, 1)

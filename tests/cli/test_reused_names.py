@@ -74,13 +74,12 @@ def test_a_slow_store_is_not_taken_to_have_the_run(make_pool, monkeypatch):
         pool.kill()
 
 
-def test_a_job_that_joins_a_removed_run_in_an_outage_is_told_and_its_blocks_go_aside(pool, tmp_path):
-    with job(pool, "jet") as sim:
-        send(sim, 0, 1)
-    run = RunPaths(pool.store, "jet", "r")
-    run.home.rename(tmp_path / "archive")
-    pool.store.rename(tmp_path / "unmounted")
+def test_a_job_whose_run_is_removed_in_an_outage_is_told_and_its_blocks_go_aside(pool, tmp_path):
     with pytest.raises(tidepool.Closed, match="removed from the store"), job(pool, "jet") as sim:
+        send(sim, 0, 1)
+        run = RunPaths(pool.store, "jet", "r")
+        home = run.home.relative_to(pool.store)
+        (pool.store.rename(tmp_path / "unmounted") / home).rename(tmp_path / "archive")
         send(sim, 1, 2)
         (tmp_path / "unmounted").rename(pool.store)
         sim.finish(1)

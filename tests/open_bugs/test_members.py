@@ -1,7 +1,6 @@
 """Ledgers that wait for the operator, or for the store."""
 
 import contextlib
-import shutil
 import signal
 
 import tidepool
@@ -33,17 +32,6 @@ def test_a_ledger_of_two_goes_on_without_one(tmp_path):
         cluster.signal(signal.SIGKILL, "s2")
         cluster.start("s3", "n1")
         expect_soon(lambda: run.send(1, "rho", 0, (0, 0, 0), block) == tidepool.Outcome.SAVED, 8, "a save")
-
-
-@open_bug("only the store can tell it from a late rank")
-def test_a_job_does_not_join_a_removed_run_while_the_store_is_down(tmp_path):
-    with contextlib.closing(Cluster(tmp_path / "site")) as cluster:
-        cluster.start(*SEEDS)
-        save(open_run(cluster.file, run="r"), 0, [0])
-        shutil.rmtree(cluster.store.rename(tmp_path / "away") / "jet" / "r")
-        with contextlib.suppress(tidepool.Unavailable):
-            save(open_run(cluster.file, run="r"), 0, [1])
-            expect(False, "no save in the removed run")
 
 
 @open_bug("only the store can declare a run")

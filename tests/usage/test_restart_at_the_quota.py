@@ -2,10 +2,14 @@
 
 import itertools
 
+import numpy as np
+import pytest
+
+import tidepool
 from faults.conftest import make_drill, make_site  # noqa: F401
 from open_bugs.expecting import expect, open_bug
 from support.sized_runs import KIB, Noise
-from support.writing import published
+from support.writing import paused, published
 
 
 def test_a_restart_at_the_quota_is_not_told_that_a_published_block_is_busy(make_site, connect):  # noqa: F811
@@ -18,7 +22,6 @@ def test_a_restart_at_the_quota_is_not_told_that_a_published_block_is_busy(make_
     assert not Noise(connect(token), 1, 256 * KIB, run="r").is_refused(0, 0, "", 0)
 
 
-@open_bug("the refusal comes before the ledger is asked")
 def test_nor_that_a_saved_block_of_an_unpublished_step_is(make_site, connect):  # noqa: F811
     site = make_site(3)
     site.run("quota", "ann", "--store", "2MB")
@@ -27,4 +30,21 @@ def test_nor_that_a_saved_block_of_an_unpublished_step_is(make_site, connect):  
     first.save(1)
     filler = Noise(connect(token), 1, 256 * KIB, name="filler")
     next(step for step in itertools.count() if filler.is_refused(step, 0, "over the quota", 3))
-    expect(not Noise(connect(token), 2, 256 * KIB, run="r").is_refused(1, 0, "", 0), "it is busy")
+    restart = Noise(connect(token), 2, 256 * KIB, run="r")
+    other = np.zeros(64 * KIB, "uint32")
+    assert not restart.is_refused(1, 0, "", 0)
+    assert restart.sim.send(1, "f", 1, (len(other),), other) is tidepool.Outcome.BUSY
+    with pytest.raises(tidepool.Conflict):
+        restart.sim.send(1, "f", 0, (0,), other)
+
+
+@open_bug("a silent pool says nothing of it")
+def test_nor_that_a_block_is_which_a_rival_has_saved_since(make_pool, connect):
+    pool = make_pool(3)
+    fields = {"u": tidepool.Field((2,), "int8", 2)}
+    one, rival = (connect(pool.file).open("jet", fields=fields) for _ in (0, 1))
+    block = 0, "u", 0, (0,), np.ones(1, "int8")
+    rival.put(*block)
+    rival.flush()
+    with paused(pool):
+        expect(one.send(*block) is not tidepool.Outcome.BUSY, "it is busy")

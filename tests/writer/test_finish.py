@@ -244,7 +244,8 @@ def test_a_run_closes_though_its_ledger_goes_before_its_last_step_is_published(m
             members = [pid for helper, pid in pool.helper_pids().items() if helper in pool.ledger("jet")]
         pool.store.rename(away)
         sim.put(0, "u", 0, (0,), BLOCK)
-        sim.finish(0)
+        with pytest.raises(tidepool.Timeout, match="publish"):
+            sim.finish(0, timeout=3)
     for pid in members:
         os.kill(pid, signal.SIGTERM)
     if fate == "drain":

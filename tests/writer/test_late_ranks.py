@@ -1,14 +1,18 @@
-"""A rank that opens its launch's default run late does not need the store."""
+"""A rank that opens its launch's run late does not need the store. A new job does."""
 
 import contextlib
+import shutil
+
+import pytest
 
 from support.writing import published
-from writer.ranks import slow_rank, store_away, under_srun, with_one_seed
+from writer.ranks import assert_told, run, slow_rank, store_away, under_srun, with_one_seed
 
 
-def test_late_ranks_join_through_any_helper_while_the_store_is_down(make_pool):
+@pytest.mark.parametrize("name", [None, "r"], ids=["default", "named"])
+def test_late_ranks_join_through_any_helper_while_the_store_is_down(make_pool, name):
     pool = make_pool(4)
-    text = "start(5, open_timeout=10); put([0], rank); sim.flush()"
+    text = f"start(5, open_timeout=10, run={name!r}); put([0], rank); sim.flush()"
 
     def rank(number, where, text):
         return slow_rank(where, "jet", f"{text}; os._exit(0)", **under_srun(number, 5))
@@ -20,3 +24,15 @@ def test_late_ranks_join_through_any_helper_while_the_store_is_down(make_pool):
         outer.enter_context(store_away(pool))
         late_ranks.close()
     assert published(pool, "jet", 0)["u"][...].tolist() == [1] * 20
+
+
+@pytest.mark.parametrize("first, second", [(dict(RANK=0), dict(RANK=1)),
+                                           (under_srun(0, 2), under_srun(1, 2, step=1))],
+                         ids=["plain", "srun"])
+def test_a_job_does_not_join_a_removed_run_while_the_store_is_down(make_pool, first, second):
+    pool = make_pool(3)
+    text = "start(2, open_timeout={}, run='r'); put([0], rank); sim.flush(); os._exit(0)"
+    assert run(pool, "jet", text.format(30), **first).returncode == 0
+    with store_away(pool):
+        shutil.rmtree(pool.store.with_name("away") / "jet" / "r")
+        assert_told(run(pool, "jet", text.format(5), **second), "Unavailable.*the store is down")

@@ -200,7 +200,6 @@ int main(int argc, char** argv) {
         assert published(shared_pool, name, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=Shown, reason="the library's exit handler needs malloc")
 def test_exit_from_a_signal_handler_that_has_interrupted_malloc_ends(shared_pool, tmp_path):
     """malloc_stats() prints while it holds malloc's lock, so SIGPIPE comes at such a moment."""
     program = compiled(tmp_path, """
@@ -214,10 +213,8 @@ int main(int argc, char** argv) {
   malloc_stats();
   abort();
 }""")
-    try:
-        run_program(program, shared_pool.file, "allocating", env=environment(), timeout=8)
-    except subprocess.TimeoutExpired as error:
-        raise Shown from error
+    ended = run_program(program, shared_pool.file, "allocating", env=environment(), check=False, timeout=8)
+    assert ended.returncode == 120
 
 
 def test_an_exit_ends_though_another_thread_goes_on_putting(shared_pool, tmp_path):

@@ -8,7 +8,6 @@ import time
 import pytest
 
 import tidepool
-from open_bugs.expecting import expect, open_bug
 from support.bucket import serve_bucket
 from support.layout import RunPattern, is_manifest, matches
 from support.sized_runs import KIB, MIB
@@ -93,13 +92,13 @@ def test_finish_waits_for_a_slow_close(make_pool, connect, monkeypatch, seconds)
         assert any(key.endswith("/closed") for key in list(bucket.objects))
 
 
-@open_bug("it gives up after 10 s without headway")
 def test_and_for_publishing_that_stands_still(make_pool, connect, monkeypatch):
     with serve_bucket(monkeypatch) as bucket:
         sim = connect(make_pool(3, "--store", bucket.location).file).open("jet", writer=0, writers=1)
-        until = time.monotonic() + 50
+        until = time.monotonic() + 14
         bucket.refuses = lambda key: is_manifest(key) and time.monotonic() < until
         sim.step(0).submit()
+        with pytest.raises(tidepool.Timeout):
+            sim.finish(0, timeout=1)
         sim.finish(0)
-        is_closed, until = any(key.endswith("/closed") for key in list(bucket.objects)), 0
-        expect(is_closed, "the run is still open")
+        assert any(key.endswith("/closed") for key in list(bucket.objects))

@@ -38,8 +38,9 @@ struct Visit {
   std::optional<Seat> seat;
   std::optional<StepIndex> last;     // The run ends with this step.
   std::optional<StepRemark> remark;  // From the step's assembler. Such a visit says nothing else.
+  uint64_t launch = 0;  // Its key, if it has peers. With no `writer`, this only asks whether one has come.
   Skipped skipped;
-  MSGPACK_DEFINE(writer, serial, leaving, skipped, skipped, last, skipped, skipped, remark, seat)
+  MSGPACK_DEFINE(writer, serial, leaving, skipped, skipped, last, skipped, skipped, remark, seat, launch)
 };
 
 }  // namespace tp

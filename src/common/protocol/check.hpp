@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bit>
+#include <map>
 #include <set>
 
 #include "common/format/visit.hpp"
@@ -60,14 +61,38 @@ class SlotSet {
   std::vector<uint64_t> words_;
 };
 
+// Any blocks of a run, in about a bit each.
+class BlockSet {
+ public:
+  void insert(const Declaration& run, StepIndex step, Slot slot) {
+    words_[place_of(run, step, slot) / 64] |= uint64_t{1} << (place_of(run, step, slot) % 64);
+  }
+  void merge(const BlockSet& other) {
+    for (const auto& [place, word] : other.words_) words_[place] |= word;
+  }
+  [[nodiscard]] bool contains(const Declaration& run, StepIndex step, Slot slot) const {
+    const auto word = words_.find(place_of(run, step, slot) / 64);
+    return word != words_.end() && (word->second >> (place_of(run, step, slot) % 64) & 1U) != 0;
+  }
+  MSGPACK_DEFINE(words_)
+
+ private:
+  static uint64_t place_of(const Declaration& run, StepIndex step, Slot slot) {
+    return step * run.slot_count() + slot;
+  }
+
+  std::map<uint64_t, uint64_t> words_;
+};
+
 // What the visits add up to.
 struct Roll {
   uint64_t present = 0;          // Processes that have the run open.
   bool is_over = false;          // None has, and every seat is done.
   std::set<uint32_t> contested;  // The seats of those who ask, if they may be of a second program.
-  uint64_t visits = 0;  // Up to the latest of each writer. A member that has missed one counts fewer.
-  uint64_t held = 0;    // Seats that are taken, and not done.
-  MSGPACK_DEFINE(present, is_over, contested, visits, held)
+  uint64_t visits = 0;          // Up to the latest of each writer. A member that has missed one counts fewer.
+  uint64_t held = 0;            // Seats that are taken, and not done.
+  std::set<uint64_t> launches;  // Of those who ask, if a writer of theirs has come.
+  MSGPACK_DEFINE(present, is_over, contested, visits, held, launches)
 };
 
 struct RunProgress {
@@ -95,9 +120,12 @@ struct RunProgress {
   // In a run of whole steps: the numbers of steps `incomplete` and `published`, if a writer has ended them.
   std::optional<int64_t> incomplete_number;
   std::optional<int64_t> problem_number;
-  bool is_closing = false;  // It has ended, and the store has yet to say so.
+  bool is_closing = false;     // It has ended, and the store has yet to say so.
+  bool problem_rests = false;  // Only a writer or an operator can end the problem.
+  BlockSet voted;  // If asked for. It has every saved block from step `published` on, and those in doubt.
   MSGPACK_DEFINE(state, published, problem, problem_is_permanent, remarks, incomplete, lacking, overtaken,
-                 has_open_steps, refused_from, roll, last, end, incomplete_number, problem_number, is_closing)
+                 has_open_steps, refused_from, roll, last, end, incomplete_number, problem_number, is_closing,
+                 problem_rests, voted)
 
   // True if a step lacks a block although the run has come that far, or is to.
   [[nodiscard]] bool has_gap() const {
@@ -123,7 +151,8 @@ struct CheckRun {
   Visit visit;
   bool look_in_store = false;
   bool is_just_opened = false;  // So a helper that takes the run for asleep is behind, and refuses.
-  MSGPACK_DEFINE(run, visit, look_in_store, is_just_opened)
+  bool wants_votes = false;
+  MSGPACK_DEFINE(run, visit, look_in_store, is_just_opened, wants_votes)
 };
 
 }  // namespace tp

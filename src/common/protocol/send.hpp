@@ -55,7 +55,10 @@ struct Opened {
   View view;  // Empty if the sender needs none.
   RunUid uid{};
   bool is_finished = false;  // It takes no new block, and has no roster to join.
-  MSGPACK_DEFINE(view, uid, is_finished)
+  // The store is down, so the run may have been removed from it. Only a launch that has opened it before may
+  // write.
+  bool is_unproved = false;
+  MSGPACK_DEFINE(view, uid, is_finished, is_unproved)
 };
 
 // With no uid it joins the run of that name, or declares one. With a uid it only brings that run back.

@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 
+#include "front/capi/allocator_probe.hpp"
 #include "front/capi/boundary.hpp"
 #include "rank/writer/exit_check.hpp"
 #include "rank/writer/notice.hpp"
@@ -158,6 +159,7 @@ class ExitGuard {
   }
   void handle_exit(int status) {
     const bool fails = static_cast<uint8_t>(status) != 0;  // The parent sees only that byte.
+    if (probed_.exchange(gettid()) != gettid()) end_if_allocator_is_locked(fails ? status : kStatusAfterLoss);
     if (fails) failure_ = status;
     if (!leads(fails)) return follow(fails);
     failing_ = fails;
@@ -229,6 +231,7 @@ class ExitGuard {
   std::atomic<bool> armed_ = false;
   std::atomic<bool> has_spares_ = false;
   std::atomic<pid_t> leader_ = 0;
+  std::atomic<pid_t> probed_ = 0;  // The latest thread to have looked at the allocator.
   std::atomic<int> waits_ = 0;
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> failing_ = false;

@@ -83,7 +83,8 @@ Task<> FrontDesk::answer_open(Open request, Caller caller) {
       co_return caller.refuse(enough.error());
   }
   const Heartbeat heartbeat(node_.loop, caller, kMostLate);
-  const Result<RunRef> run = co_await opener_.open(*normalized, caller);
+  bool is_unproved = false;
+  const Result<RunRef> run = co_await opener_.open(*normalized, caller, is_unproved);
   if (!run && run.error().code == Code::kClosed) {
     // A rank may come back to a run that a quicker one has finished.
     constexpr Duration kStorePatience = 3s;
@@ -96,7 +97,9 @@ Task<> FrontDesk::answer_open(Open request, Caller caller) {
     }
     if (**found) co_return caller.reply(Opened{view(), ***found, true});
   }
-  caller.reply(run.map([&](const RunRef& entry) { return Opened{view(), entry->declaration.id.uid}; }));
+  caller.reply(run.map([&](const RunRef& entry) {
+    return Opened{view(), entry->declaration.id.uid, false, is_unproved};
+  }));
 }
 
 }  // namespace tp

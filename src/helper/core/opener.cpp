@@ -87,13 +87,14 @@ Task<Result<>> Opener::prove(ArrangeRun& request, Instant& deadline) {
     const RunRef known = candidate(request);
     const RunId& id = known->declaration.id;
     const Inbox<Result<RunMarks>> looking = looks_.look({.run = id});
-    // Sends go on in an outage, also those of a rank that opens late. If the run then turns out to have been
-    // removed, its blocks go aside, and its writers are told.
+    // Sends go on in an outage, also those of a rank that opens late. Only the rank can tell that it is one,
+    // and no new job whose name's run has been removed.
     const bool is_live = !known->ledger.parked() && !known->closed() && request.removed.empty();
     const std::optional<Result<RunMarks>> found =
         co_await looking.within(is_live ? kStoreIsDownAfter : kLongestEntry);
     if (is_live && (!found || !*found)) {
       request.stored = id.uid;
+      request.is_unproved = true;
       continue;
     }
     if (!found) co_return fail(Code::kUnavailable, "the store does not answer");
@@ -124,14 +125,15 @@ Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) con
   return takes_votes || (*run)->closed() || late ? Verdict(run) : std::nullopt;
 }
 
-Task<Result<RunRef>> Opener::open(Declaration declaration, Caller caller) {
+Task<Result<RunRef>> Opener::open(Declaration declaration, Caller caller, bool& is_unproved) {
   const RunId id = declaration.id;
   ArrangeRun request{id, std::move(declaration), caller.principal().user};
   request.wish = Askers::wish_for(*request.declaration, request.user);
   const std::shared_ptr<void> place = senders_.add(request.wish, caller);
   if (id.uid != RunUid::kUnknown) request.declaration.reset();
   if (const RunRef known = candidate(request)) keeper_.keep(known->declaration.id);
-  Result<RunRef> run = co_await pursue(std::move(request));
+  Result<RunRef> run = co_await pursue(request);
+  is_unproved = request.is_unproved;
   // The other helpers are about to get its blocks.
   const Instant deadline = node_.loop.now() + kHintTime;
   while (run && !node_.directory.hint((*run)->declaration.id) && node_.loop.now() < deadline)
@@ -139,7 +141,7 @@ Task<Result<RunRef>> Opener::open(Declaration declaration, Caller caller) {
   co_return run;
 }
 
-Task<Result<RunRef>> Opener::pursue(ArrangeRun request) {
+Task<Result<RunRef>> Opener::pursue(ArrangeRun& request) {
   Instant deadline = node_.loop.now() + kOpenTime;
   for (;;) {
     const Result<> proved = co_await prove(request, deadline);
@@ -164,7 +166,7 @@ void Opener::wake(const RunId& run) {
 }
 
 Task<> Opener::reopen(RunId run) {
-  const ArrangeRun request{.run = std::move(run)};
+  ArrangeRun request{.run = std::move(run)};
   const Result<RunRef> outcome = co_await pursue(request);
   if (!outcome && (outcome.error().code == Code::kClosed || outcome.error().code == Code::kConflict))
     removed_.note(request.run, outcome.error(), node_.loop.now());
@@ -198,6 +200,7 @@ Task<Result<>> Opener::delegate(ArrangeRun& request, Instant deadline) {
     for (const Result<Arranged>& answer : std::exchange(*answers, {})) {
       if (answer && answer->run) {
         request.stored = answer->run->declaration.id.uid;
+        request.is_unproved |= answer->is_unproved;
         node_.directory.learn(*answer->run);
       }
       if (answer && !answer->refusal) continue;
@@ -224,11 +227,12 @@ Task<> Opener::answer(ArrangeRun request, Caller caller) {
   }
   if (node_.draining()) co_return caller.refuse({Code::kUnavailable, "the helper is draining"});
   const std::shared_ptr<void> place = delegators_.add(request.wish, caller);
-  const Result<RunRef> run = co_await arrange(std::move(request));
-  caller.reply(run ? Arranged{.run = **run} : Arranged{run.error().code, run.error().message});
+  const Result<RunRef> run = co_await arrange(request);
+  caller.reply(run ? Arranged{.run = **run, .is_unproved = request.is_unproved}
+                   : Arranged{run.error().code, run.error().message});
 }
 
-Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
+Task<Result<RunRef>> Opener::arrange(ArrangeRun& request) {
   Instant deadline = node_.loop.now() + kOpenTime;
   const RunId name = request.run.by_name();
   for (;;) {

@@ -17,7 +17,8 @@ struct Arranged {
   std::optional<Code> refusal;  // In the reply, since the errors of a call are no verdict on the run.
   std::string message;
   std::optional<RunEntry> run;  // Otherwise.
-  MSGPACK_DEFINE(refusal, message, run)
+  bool is_unproved = false;
+  MSGPACK_DEFINE(refusal, message, run, is_unproved)
 };
 
 struct ArrangeRun {
@@ -32,7 +33,8 @@ struct ArrangeRun {
   std::set<RunUid> removed;
   uint32_t ahead = 0;  // Helpers that were asked before this one, and may still be at work.
   Askers::Wish wish = 0;
-  MSGPACK_DEFINE(run, declaration, user, stored, removed, ahead, wish)
+  bool is_unproved = false;  // `stored` is only a live run, as in Opened.
+  MSGPACK_DEFINE(run, declaration, user, stored, removed, ahead, wish, is_unproved)
 };
 
 class Opener final : public RunWaker {
@@ -40,7 +42,7 @@ class Opener final : public RunWaker {
   Opener(Node& node, Members& members, Keeper& keeper, RunLooks& looks, UserMeter& users);
 
   // The run, once it takes blocks. If its ledger is still parked after a few seconds, the run as it is.
-  Task<Result<RunRef>> open(Declaration declaration, Caller caller);
+  Task<Result<RunRef>> open(Declaration declaration, Caller caller, bool& is_unproved);
   void wake(const RunId& run) override;
   [[nodiscard]] Error refusal(const RunId& run, const Error& unknown) const override {
     return removed_.refusal(run, unknown, node_.loop.now());
@@ -58,11 +60,11 @@ class Opener final : public RunWaker {
   Task<Result<>> prove(ArrangeRun& request, Instant& deadline);
   // Nothing while there is work to do, or to wait for.
   [[nodiscard]] Verdict verdict(const ArrangeRun& request, Instant deadline) const;
-  Task<Result<RunRef>> pursue(ArrangeRun request);
+  Task<Result<RunRef>> pursue(ArrangeRun& request);
   Task<Result<>> delegate(ArrangeRun& request, Instant deadline);
   Task<> reopen(RunId run);
   Task<> answer(ArrangeRun request, Caller caller);
-  Task<Result<RunRef>> arrange(ArrangeRun request);
+  Task<Result<RunRef>> arrange(ArrangeRun& request);
   bool gives_way(const ArrangeRun& request);
   Task<> give_way(ArrangeRun request);
   Task<> tell_if_awaited(Askers::Wish wish, std::function<void(bool)> tell);

@@ -18,6 +18,23 @@ std::optional<int64_t> number_voted_in(const Acceptor& ledger, StepIndex step) {
   return number_in(ledger.votes(VotePage{step, 0, 1}).front().digest);
 }
 
+BlockSet voted_blocks(const Declaration& declaration, const Acceptor& ledger) {
+  BlockSet voted;
+  for (const StepIndex step : ledger.steps_with_votes()) {
+    const std::vector<Slot> slots = declaration.slots_in(step);
+    const std::vector<Slot> lacking = ledger.lacking(step, slots);
+    auto next_lacking = lacking.begin();
+    for (const Slot slot : slots) {
+      if (next_lacking != lacking.end() && *next_lacking == slot) {
+        ++next_lacking;
+      } else {
+        voted.insert(declaration, step, slot);
+      }
+    }
+  }
+  return voted;
+}
+
 RunProgress read_member(const Declaration& declaration, const Member& member, const Survey& survey) {
   const Acceptor& ledger = member.acceptor();
   const auto is_full = [&](StepIndex step) {
@@ -30,7 +47,9 @@ RunProgress read_member(const Declaration& declaration, const Member& member, co
                        .remarks = member.roster().remarks(),
                        .has_open_steps = ledger.has_votes(),
                        .last = member.last(),
-                       .end = ledger.end()};
+                       .end = ledger.end(),
+                       .problem_rests = member.notes().problem.rests};
+  if (survey.wants_votes) progress.voted = voted_blocks(declaration, ledger);
   StepIndex step = next_due(declaration, std::max(survey.from, ledger.published()));
   while (is_full(step)) step = next_due(declaration, step + 1);
   progress.incomplete = step;
@@ -55,6 +74,7 @@ RunProgress merge(const std::vector<RunProgress>& answers, size_t quorum) {
   merged.published = newest.published;
   merged.problem = newest.problem;
   merged.problem_is_permanent = newest.problem_is_permanent;
+  merged.problem_rests = newest.problem_rests;
   merged.problem_number = newest.problem_number;
   merged.has_open_steps = false;
   for (const RunProgress& answer : answers) {
@@ -112,6 +132,7 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
   survey.to = {run->declaration.id, run->ledger.id, {}, node_.self.incarnation};
   const size_t quorum = run->ledger.quorum();
   Roll roll;
+  BlockSet voted;
   for (int round = 0; round < kMostRounds; ++round) {
     const std::vector<RunProgress> answers = co_await ask(members, quorum, survey);
     if (answers.size() < quorum) break;
@@ -122,8 +143,11 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
       for (const RunProgress& answer : answers) {
         roll.is_over |= answer.roll.is_over;
         roll.contested.insert(answer.roll.contested.begin(), answer.roll.contested.end());
+        roll.launches.insert(answer.roll.launches.begin(), answer.roll.launches.end());
+        voted.merge(answer.voted);
       }
       survey.visits.clear();
+      survey.wants_votes = false;
     }
     RunProgress merged = merge(answers, quorum);
     const bool complete = merged.lacking.size() == 0 && merged.incomplete < kMaxSteps;
@@ -133,6 +157,7 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
     const bool too_early = round == 0 && (roll.present == 0 || roll.is_over);
     if (complete || witnesses < quorum || too_early) continue;
     merged.roll = std::move(roll);
+    merged.voted = std::move(voted);
     merged.refused_from = merged.published + open_step_limit(run->declaration);
     co_return merged;
   }

@@ -120,6 +120,9 @@ SeatDesk::SeatDesk(Node& node, Proposer& proposer, Admit admit)
   node_.rpc.serve<FindStep>(Access::kAnyKey, [this](FindStep request, const Caller& caller) {
     scope_.spawn(answer(std::move(request), caller));
   });
+  node_.rpc.serve<FindVote>(Access::kAnyKey, [this](FindVote request, const Caller& caller) {
+    scope_.spawn(answer(std::move(request), caller));
+  });
 }
 
 Task<Result<>> SeatDesk::check_turn(RunRef run, StepIndex step, RecordKey ending) {
@@ -139,6 +142,20 @@ Task<> SeatDesk::answer(FindStep request, Caller caller) {
   Search search(*this, *run, request.seat);
   const Result<SeatPlace> place = co_await search.find(request.number, request.digest);
   caller.reply(place);
+}
+
+Task<> SeatDesk::answer(FindVote request, Caller caller) {
+  const Result<> valid = admit_(request.step.run, caller.principal()).and_then([&](const RunRef& run) {
+    return run->declaration.check_block(request.step.step, request.slot, {});
+  });
+  if (!valid) co_return caller.refuse(valid.error());
+  const BlockName block{request.step.run, request.step.step, request.slot};
+  const Result<Decision> decision = co_await proposer_.finish(block, node_.loop.now() + kAnswerBy);
+  if (!decision) co_return caller.refuse({Code::kUnavailable, decision.error().message});
+  FindVote::Reply reply{decision->published};
+  if (decision->kind == Decision::Kind::kChosen)
+    reply.chosen = {{request.slot, decision->binding.digest}, decision->holders};
+  caller.reply(reply);
 }
 
 }  // namespace tp

@@ -1,7 +1,9 @@
-// Answers FindStep. A seat ends its steps in order and with rising numbers, so a few reads find any of them.
+// Answers FindVote and FindStep. A seat ends its steps in order and with rising numbers, so a few reads find
+// any of them.
 #pragma once
 
 #include "common/protocol/find_step.hpp"
+#include "common/protocol/find_vote.hpp"
 #include "helper/ledger/proposer.hpp"
 
 namespace tp {
@@ -20,6 +22,7 @@ class SeatDesk {
   class Search;
 
   Task<> answer(FindStep request, Caller caller);
+  Task<> answer(FindVote request, Caller caller);
 
   Node& node_;
   Proposer& proposer_;

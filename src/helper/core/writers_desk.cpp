@@ -87,6 +87,7 @@ Task<> WritersDesk::serve(RunId id) {
       survey.visits.push_back(request.visit);
       last = std::max(last, request.visit.last);
       in_store |= request.look_in_store;
+      survey.wants_votes |= request.wants_votes;
     }
     const Result<RunProgress> progress = co_await look_and_end(id, survey, last, in_store);
     for (const auto& [request, caller] : calls) {

@@ -171,7 +171,8 @@ Task<> Proposer::accept(Batch& batch, Epoch config) {
   if (batch.open.empty()) co_return;
   for (const Vote& vote : request.votes) {
     if (batch.open.at(vote.slot).yes >= config.quorum())
-      batch.settle(vote.slot, Decision{Kind::kChosen, {config.id, vote.ballot, vote.digest}});
+      batch.settle(vote.slot,
+                   Decision{Kind::kChosen, {config.id, vote.ballot, vote.digest}, 0, vote.holders});
   }
 }
 

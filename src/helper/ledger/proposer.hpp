@@ -28,6 +28,7 @@ struct Decision {
   Kind kind = Kind::kEmpty;
   Binding binding;
   StepIndex published = 0;
+  Holders holders;  // Of a vote that has just been chosen.
 };
 
 using Decisions = std::vector<Result<Decision>>;

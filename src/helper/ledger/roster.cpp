@@ -37,6 +37,7 @@ bool Roster::note(Visit visit) {
     if (remarks_.size() > kMostRemarks) remarks_.erase(remarks_.begin());
     return is_new;
   }
+  if (visit.writer == 0 && visit.launch != 0) return false;
   const size_t limit = visit.seat && !has_claim(*visit.seat) ? kMostVisits : kMostWriters;
   if (writers_.size() >= limit && !writers_.contains(visit.writer)) return false;
   const auto [entry, is_new] = writers_.try_emplace(visit.writer);
@@ -49,6 +50,7 @@ bool Roster::note(Visit visit) {
   visit.last.reset();
   known = visit;
   count(visit, 1);
+  if (visit.launch != 0) launches_.insert(visit.launch);
   if (visit.seat) {
     seats_ = std::max(seats_, visit.seat->count);
     std::set<uint64_t>& holders = claims_[visit.seat->number];
@@ -65,6 +67,7 @@ Roll Roster::roll(const std::vector<Visit>& visitors) const {
             .visits = visits_,
             .held = claims_.size() - done_.size()};
   for (const Visit& visit : visitors) {
+    if (visit.writer == 0 && launches_.contains(visit.launch)) roll.launches.insert(visit.launch);
     if (!visit.seat) continue;
     const auto claims = claims_.find(visit.seat->number);
     const bool has_rival = claims != claims_.end() && claims->second != std::set{visit.seat->holder};

@@ -28,6 +28,7 @@ class Roster {
 
   std::map<uint64_t, Visit> writers_;
   std::set<StepRemark> remarks_;
+  std::set<uint64_t> launches_;
   uint64_t present_ = 0;
   uint64_t visits_ = 0;
   uint32_t seats_ = 0;

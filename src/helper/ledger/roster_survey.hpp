@@ -13,7 +13,8 @@ struct Survey {
   MemberRef to;
   std::vector<Visit> visits;
   StepIndex from = 0;  // The steps before it are known to be complete.
-  MSGPACK_DEFINE(to, visits, from)
+  bool wants_votes = false;
+  MSGPACK_DEFINE(to, visits, from, wants_votes)
 };
 
 // Succeeds once a quorum has synced the remark, or if the ledger has no members. An assembler calls it before

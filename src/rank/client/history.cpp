@@ -9,6 +9,12 @@ void History::note_published(StepIndex steps) {
   committed_.erase(committed_.begin(), committed_.lower_bound({published_, 0}));
 }
 
+void History::note_votes(const Declaration& declaration, const BlockSet& voted) {
+  declaration_ = &declaration;
+  voted_.merge(voted);
+  awaits_votes_ = false;
+}
+
 std::shared_ptr<void> History::begin_commit(const OutgoingBlock& block) {
   return committed_[block.key()].calls;
 }
@@ -30,7 +36,12 @@ StepLabel History::label_for(const OutgoingBlock& block) const {
 }
 
 bool History::may_refuse(const OutgoingBlock& block) const {
-  return block.step >= published_ && !committed_.contains(block.key());
+  return block.step >= published_ && !committed_.contains(block.key()) && !is_inherited(block);
+}
+
+bool History::is_inherited(const OutgoingBlock& block) const {
+  if (block.step < published_ || committed_.contains(block.key())) return false;
+  return awaits_votes_ || (declaration_ != nullptr && voted_.contains(*declaration_, block.step, block.slot));
 }
 
 bool History::is_committing(const OutgoingBlock& block) const {

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "common/protocol/check.hpp"
 #include "rank/client/session.hpp"
 
 namespace tp {
@@ -12,6 +13,9 @@ class History {
   // At least this many steps are published. Their blocks are forgotten.
   [[nodiscard]] StepIndex published() const { return published_; }
   void note_published(StepIndex steps);
+  // What other processes had sent when this one opened the run. Between the two calls that may be any block.
+  void await_votes() { awaits_votes_ = true; }
+  void note_votes(const Declaration& declaration, const BlockSet& voted);
   // True if it has no block to forget.
   [[nodiscard]] bool is_blank() const { return committed_.empty(); }
 
@@ -28,6 +32,8 @@ class History {
   [[nodiscard]] StepLabel label_for(const OutgoingBlock& block) const;
   // BUSY promises that the block is not saved.
   [[nodiscard]] bool may_refuse(const OutgoingBlock& block) const;
+  // Another process may have sent it before this one opened the run, and this one has not.
+  [[nodiscard]] bool is_inherited(const OutgoingBlock& block) const;
   [[nodiscard]] bool is_committing(const OutgoingBlock& block) const;
   // The answer to an attempt that got no verdict from the pool.
   [[nodiscard]] Result<SendReport> without_verdict(const Declaration& declaration, const OutgoingBlock& block,
@@ -42,6 +48,9 @@ class History {
   };
 
   StepIndex published_ = 0;
+  const Declaration* declaration_ = nullptr;  // Set with the next.
+  BlockSet voted_;
+  bool awaits_votes_ = false;
   std::map<BlockKey, Heard> committed_;
 };
 

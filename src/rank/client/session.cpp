@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/protocol/check.hpp"
+#include "common/protocol/find_vote.hpp"
 #include "common/protocol/keep_open.hpp"
 #include "rank/client/effort.hpp"
 #include "rank/client/history.hpp"
@@ -18,7 +19,7 @@ struct RunState {
   History history;
   std::map<BlockKey, EffortRef> efforts;  // That wait for a retry.
   std::set<BlockKey> put_off;             // Staged once, and left for the next attempt to commit.
-  bool is_finished = false;
+  Joined joined;
   SeatOrder seats;
 
   [[nodiscard]] bool is_ending(const OutgoingBlock& block) const {
@@ -76,19 +77,25 @@ class Session::State {
         std::ranges::find(runs_, declaration.id, [](const RunState& run) { return run.declaration.id; });
     const auto handle = static_cast<RunHandle>(known - runs_.begin());
     if (known == runs_.end()) runs_.push_back({declaration});
-    runs_[handle].is_finished = joined->is_finished;
+    runs_[handle].joined = *joined;
     recent_.note_use(declaration.id);
     line_.attach(declaration);
     co_return handle;
   }
 
   [[nodiscard]] RunUid uid_of(RunHandle run) const { return runs_.at(run).declaration.id.uid; }
-  [[nodiscard]] bool is_finished(RunHandle run) const { return runs_.at(run).is_finished; }
+  [[nodiscard]] bool is_finished(RunHandle run) const { return runs_.at(run).joined.is_finished; }
+  [[nodiscard]] bool is_unproved(RunHandle run) const { return runs_.at(run).joined.is_unproved; }
 
   Task<Result<std::string>> ask(Declaration run, uint16_t type, std::string request, Duration timeout) {
+    const bool wants_votes =
+        type == CheckRun::kType && deserialize<CheckRun>(bytes_of(request)).value_or(CheckRun()).wants_votes;
+    for (RunState& each : runs_) {
+      if (wants_votes && each.declaration.id == run.id) each.history.await_votes();
+    }
     const Forward forward{run.id, run.slot_count(), type, std::move(request)};
     const Result<std::string> reply = co_await until_answered(forward, timeout);
-    if (reply && type == CheckRun::kType) note_progress(run.id, *reply);
+    if (reply && type == CheckRun::kType) note_progress(run.id, *reply, wants_votes);
     co_return reply;
   }
 
@@ -116,11 +123,13 @@ class Session::State {
 
  private:
   // A published block that is sent again needs no room, so it is never refused.
-  void note_progress(const RunId& id, const std::string& reply) {
+  void note_progress(const RunId& id, const std::string& reply, bool has_votes) {
     for (RunState& run : runs_) {
-      if (run.declaration.id == id && run.history.is_blank())
-        run.history.note_published(
-            deserialize<RunProgress>(bytes_of(reply)).value_or(RunProgress()).published);
+      if (run.declaration.id != id || !(has_votes || run.history.is_blank())) continue;
+      const RunProgress progress = deserialize<RunProgress>(bytes_of(reply)).value_or(RunProgress());
+      if (run.history.is_blank()) run.history.note_published(progress.published);
+      if (has_votes && progress.state != RunProgress::State::kAsleep)
+        run.history.note_votes(run.declaration, progress.voted);
     }
   }
 
@@ -225,7 +234,9 @@ class Session::State {
     const EffortRef effort = effort_for(run, block, called);
     if (block.step >= history.published() && !effort->commit) {
       // A block that cannot be refused loses nothing by a late commit.
-      const Instant commit_by = called + (history.may_refuse(block) ? kCommitBy : kAnswerBy - kMostLate);
+      const bool may_look_up = history.is_inherited(block) && !run.is_ending(block);
+      const Instant commit_by =
+          called + (history.may_refuse(block) || may_look_up ? kCommitBy : kAnswerBy - kMostLate);
       const bool was_staged = effort->is_staged();
       Task<Result<Staged>> staging = run.is_ending(block) ? stage_ending(run, *effort, block, commit_by)
                                                           : effort->stage(block, prefers_raw_, commit_by);
@@ -243,6 +254,13 @@ class Session::State {
       if (!staged && ends_the_send(staged.error())) co_return fail(staged.error());
       // An ending that waits long for its turn is staged anew, since its holders may go meanwhile.
       if (!staged && !(was_staged && run.is_ending(block))) keep_for_retry(run, block.key(), effort);
+      if (!staged && may_look_up) {
+        const Inbox<Result<>> looking(loop_);
+        start<Result<>>(look_up(run, request.step, request.block.key), looking.sink());
+        const std::optional<Result<>> found = co_await looking.until(called + kAnswerBy);
+        if (found && *found) co_return SendReport{Outcome::kSaved, {}};
+        if (found && found->error().code == Code::kConflict) co_return fail(found->error());
+      }
       // Another thread's commit is about to settle what this attempt must answer.
       while (!staged && history.is_committing(block) && loop_.now() + kQueueSlack < called + kAnswerBy)
         co_await sleep(loop_, kRetryPause);
@@ -272,6 +290,22 @@ class Session::State {
       co_return co_await send_for_vote(run, std::move(block), called);
     }
     co_return history.without_verdict(run.declaration, block, saved.error().message);
+  }
+
+  // Succeeds if another process has saved the block. Its vote alone does not show that: its copies may be
+  // lost.
+  Task<Result<>> look_up(RunState& run, StepName step, RecordKey key) {
+    const FindVote question{step, key.slot};
+    const Result<FindVote::Reply> vote = co_await ask_about(run, question, kAnswerBy);
+    if (!vote) co_return fail(vote.error());
+    run.history.note_published(vote->published);
+    if (!vote->chosen) co_return fail(Code::kUnavailable, "it has no vote");
+    if (vote->chosen->key.digest != key.digest)
+      co_return fail(conflict_at(run.declaration, step.step, key, vote->chosen->key.digest));
+    const FindParts search{step, {*vote->chosen}};
+    const Result<FindParts::Reply> copies = co_await ask_about(run, search, kAnswerBy);
+    if (!copies) co_return fail(copies.error());
+    co_return copies->lost.empty() ? Result<>() : fail(Code::kUnavailable, "its copies are lost");
   }
 
   // A closed run takes no block, but knows those that it has. A commit with no binding only asks.
@@ -414,6 +448,8 @@ void Session::open(Declaration declaration, Duration timeout, std::function<void
 RunUid Session::uid_of(RunHandle run) const { return state_->uid_of(run); }
 
 bool Session::is_finished(RunHandle run) const { return state_->is_finished(run); }
+
+bool Session::is_unproved(RunHandle run) const { return state_->is_unproved(run); }
 
 void Session::find_step(RunHandle run, uint32_t seat, std::optional<int64_t> number, Duration timeout,
                         std::function<void(Result<SeatPlace>)> done) {

@@ -51,6 +51,8 @@ class Session {
   [[nodiscard]] RunUid uid_of(RunHandle run) const;
   // True if it was when it was last opened.
   [[nodiscard]] bool is_finished(RunHandle run) const;
+  // Likewise: see Opened.
+  [[nodiscard]] bool is_unproved(RunHandle run) const;
 
   // In a run of whole steps: where a seat stands, and which of its steps has `number`. It retries until
   // `timeout`. It must have succeeded once before the seat's first ending is sent.

@@ -52,6 +52,7 @@ class RunChooser {
     launch.has_judge = job_ && job_->has_judge && !job_->is_submitted;
     const Result<Identity> own = identify();
     if (own) launch.key = own->key;
+    launch.has_peers = own && (launcher_ || job_);
     if (given != nullptr || !named_.empty()) {
       launch.run = given != nullptr ? given : named_;
       if (launch.run != named_ || !launcher_ || !launcher_->may_drop_run_variable) return launch;

@@ -23,8 +23,9 @@ constexpr const char* kRemedyForPrograms =
 struct Launch {
   std::string run;
   uint32_t rank = 0;
-  uint32_t ranks = 1;  // 0 if the launcher does not say.
-  uint64_t key = 0;    // That of its default run, or else 0.
+  uint32_t ranks = 1;      // 0 if the launcher does not say.
+  uint64_t key = 0;        // That of its default run, or else 0.
+  bool has_peers = false;  // It has that key from a launcher or a job, and so shares it with other processes.
 
   bool has_own_run = false;  // The name has the key, so no earlier launch can have used it.
   std::optional<Seat> seat;  // In a default run, which no other launch writes to.

@@ -28,7 +28,8 @@ struct Forward {
 struct Joined {
   RunUid uid{};
   bool is_finished = false;
-  MSGPACK_DEFINE(uid, is_finished)
+  bool is_unproved = false;
+  MSGPACK_DEFINE(uid, is_finished, is_unproved)
 };
 
 // Declares a run in the pool, or joins it. It changes nothing in the uplink.

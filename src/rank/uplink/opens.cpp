@@ -35,7 +35,7 @@ Task<> Opens::call(Declaration declaration, Duration timeout) {
       answer.and_then([](const PoolCalls::Answer& got) { return deserialize<Opened>(got.reply.span()); })
           .map([this](Opened opened) {
             calls_.adopt(std::move(opened.view));
-            return Joined{opened.uid, opened.is_finished};
+            return Joined{opened.uid, opened.is_finished, opened.is_unproved};
           });
   const auto waiting = waiting_.extract(serialize(declaration));
   for (const Inbox<Result<Joined>>& inbox : waiting.mapped()) inbox.push(outcome);

@@ -24,7 +24,8 @@ void Connection::open(Declaration declaration, Duration timeout, Done<OpenRun> d
         session_->open(std::move(declaration), timeout,
                        [this, answer](const Result<Session::RunHandle>& opened) {
                          answer(opened.map([this](Session::RunHandle run) {
-                           return OpenRun{run, session_->uid_of(run), session_->is_finished(run)};
+                           return OpenRun{run, session_->uid_of(run), session_->is_finished(run),
+                                          session_->is_unproved(run)};
                          }));
                        });
       },

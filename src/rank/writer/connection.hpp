@@ -20,6 +20,7 @@ class Connection {
     Session::RunHandle handle = 0;
     RunUid uid{};
     bool is_finished = false;
+    bool is_unproved = false;
   };
 
   // `pool` is what `path` held. If no seed answers, the file is read again.

@@ -29,7 +29,8 @@ Watch::Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Atte
       lot_(lot),
       sentry_(launch_.is_judge || (launch_.ranks > 1 && launch_.ranks <= kSentries)),
       due_(now),
-      writers_(launch_.ranks) {
+      writers_(launch_.ranks),
+      is_first_writer_(launch_.is_alone() && attendance_->lock()->end == 0) {
   join();
 }
 
@@ -144,6 +145,8 @@ Result<> Watch::take_dead_end() {
 CheckRun Watch::question() {
   CheckRun request{.run = declaration_.id, .visit = {.writer = process_token(), .seat = launch_.seat}};
   Visit& visit = request.visit;
+  if (launch_.has_peers) visit.launch = launch_.key;
+  request.wants_votes = joining_ && !is_first_writer_;
   {
     const auto process = attendance_->lock();
     visit.serial = ++process->visits;

@@ -26,6 +26,8 @@ class Watch {
 
   // True until the run's roster has heard of this process.
   [[nodiscard]] bool is_joining() const { return joining_; }
+  // No other process writes to the run, and this one had sent nothing before this connection.
+  [[nodiscard]] bool is_first_writer() const { return is_first_writer_; }
   // For a run that is finished, and so has no roster.
   void skip_joining();
   // The run has been opened again, so it is in the store, whatever was heard before.
@@ -97,6 +99,7 @@ class Watch {
   void go_on_leaving(const Result<RunProgress>& answer, Instant now);
   void fail_leaving(Error error);
   [[nodiscard]] bool is_worth_awaiting(const RunProgress& progress) const;
+  void await_close(const Result<RunProgress>& answer, Instant now);
   [[nodiscard]] Duration leaving_pause(Instant now) const;
 
   static constexpr Slot kSentries = 16;
@@ -113,12 +116,17 @@ class Watch {
   bool turned_away_ = false;
   Leave leave_;
   bool end_is_told_ = false;  // The pool has leave_.last for good.
+  bool is_finishing_ =
+      false;                  // The latest to leave is a call of finish(), which has a time limit of its own.
+  bool is_complete_ = false;  // By the latest answer, the pool needs no writer to publish and close the run.
+  Instant next_notice_;
   bool leaving_failed_ = false;
   Instant due_;
   Duration pause_{0};
   uint64_t awaited_serial_ = 0;   // Of the question that is out, if one is.
   bool asks_for_caller_ = false;  // That question is on behalf of a caller who is blocked.
   uint64_t writers_;              // The most that are known to have had the run open at once.
+  const bool is_first_writer_;
   StepIndex saved_before_ = 0;
   StepIndex published_ = 0;
   StepIndex refused_from_ = 0;

@@ -10,6 +10,7 @@ constexpr Duration kLeastLeavingPause = 5ms;
 constexpr Duration kLongestLeavingPause = 500ms;
 constexpr Duration kLeavingPatience = 10s;  // Without a step being published.
 constexpr Duration kLongestLeaving = 60s;
+constexpr Duration kFinishingNoticePeriod = 1min;
 
 bool is_being_closed(const RunProgress& progress) {
   return progress.is_closing && progress.state != State::kOpen;
@@ -18,6 +19,7 @@ bool is_being_closed(const RunProgress& progress) {
 }  // namespace
 
 void Watch::leave(const Leave& how, Instant now) {
+  is_finishing_ = how.last && !how.at_exit;
   const bool is_news = how.last > leave_.last;
   const bool is_retry = how.last && phase_ == Phase::kLeft && leaving_failed_;
   if (phase_ != Phase::kWriting && !is_news && !is_retry) return;
@@ -30,7 +32,9 @@ void Watch::leave(const Leave& how, Instant now) {
   leaving_failed_ = false;
   blockage_.reset();
   awaited_serial_ = 0;
+  is_complete_ = false;
   due_ = left_ = last_headway_ = now;
+  next_notice_ = now + kLeavingPatience;
 }
 
 void Watch::hang_up() {
@@ -47,6 +51,17 @@ bool Watch::is_worth_awaiting(const RunProgress& progress) const {
   return progress.is_working_before(end()) || (leave_.last && progress.is_complete_through(*leave_.last));
 }
 
+void Watch::await_close(const Result<RunProgress>& answer, Instant now) {
+  due_ = now + leaving_pause(now);
+  if (now < next_notice_) return;
+  next_notice_ = now + kFinishingNoticePeriod;
+  const std::string cause = answer ? answer->problem : answer.error().message;
+  notices_.push_back(
+      fmt::format("all steps of {} are saved. Still waiting, after {:.0f} s, for the pool to publish "
+                  "them and close the run{}{}",
+                  to_string(declaration_.id), to_seconds(now - left_), cause.empty() ? "" : ": ", cause));
+}
+
 void Watch::go_on_leaving(const Result<RunProgress>& answer, Instant now) {
   if (settled()) return;
   if (!answer && leave_.at_exit && attendance_->lock()->has_waited) return hang_up();
@@ -54,6 +69,11 @@ void Watch::go_on_leaving(const Result<RunProgress>& answer, Instant now) {
   if (is_heard && !is_worth_awaiting(*answer)) return hang_up();
   // One rank that learns of a fault is enough to fail a job, and many others are still to leave.
   if (answer && !sentry_ && answer->roll.present >= kSentries && !must_tell_end()) return hang_up();
+  if (is_heard && leave_.last)
+    is_complete_ =
+        is_being_closed(*answer) || (answer->is_complete_through(*leave_.last) && !answer->problem_rests);
+  if (is_finishing_ && is_complete_ && !must_tell_end() && (answer || !answer.error().permanent()))
+    return await_close(answer, now);
   const bool must_be_heard = must_tell_end() || (launch_.is_judge && !is_heard);
   const bool is_closing = answer && is_being_closed(*answer);  // That shows no headway until it is done.
   if ((answer || must_be_heard) && (is_closing || now - last_headway_ < kLeavingPatience) &&

@@ -52,6 +52,35 @@ Writer::Writer(const std::filesystem::path& path, const PoolFile& pool, const Wr
       connection_(path, pool, options.encode, options.sharing),
       background_(start_background_thread("tidepool-put", [this] { work_in_background(); })) {}
 
+// While the store is down, a name may lead to a run that has been removed, and that an earlier job has left.
+Result<Connection::OpenRun> Writer::open_in_pool(const Declaration& declaration, const Launch& launch,
+                                                 Instant deadline) {
+  for (bool awaits_store = false;; awaits_store = true) {
+    Result<Connection::OpenRun> opened = wait_for_answer<Connection::OpenRun>(
+        [&](auto done) { connection_.open(declaration, deadline - now(), done); });
+    if (!opened && (!awaits_store || opened.error().permanent())) return opened;
+    if (opened &&
+        (!opened->is_unproved || launch.has_own_run || has_peer_in(declaration, opened->uid, launch)))
+      return opened;
+    if (now() + kLookUpPeriod >= deadline) {
+      return fail(Code::kUnavailable,
+                  "cannot open {}: the store is down, and only it can say whether the run that "
+                  "the pool knows by that name has been removed",
+                  to_string(declaration.id));
+    }
+    std::this_thread::sleep_for(kLookUpPeriod);
+  }
+}
+
+bool Writer::has_peer_in(Declaration run, RunUid uid, const Launch& launch) {
+  if (!launch.has_peers) return false;
+  run.id.uid = uid;
+  const CheckRun question{.run = run.id, .visit = {.leaving = true, .launch = launch.key}};
+  const Result<RunProgress> progress =
+      wait_for_answer<RunProgress>([&](auto done) { connection_.ask(run, question, kAskTime, done); });
+  return progress && progress->roll.launches.contains(launch.key);
+}
+
 Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   declaration.id.run = launch.run;
   auto checked = normalize(std::move(declaration));
@@ -62,8 +91,7 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   }
   if (launch.is_logged) log_program(checked->id, {});
   const Instant deadline = now() + options_.open_timeout;
-  const auto opened = wait_for_answer<Connection::OpenRun>(
-      [&](auto done) { connection_.open(*checked, deadline - now(), done); });
+  const Result<Connection::OpenRun> opened = open_in_pool(*checked, launch, deadline);
   if (!opened) return fail(opened.error());
   checked->id.uid = opened->uid;
   if (launch.has_judge) launch.has_judge = note_opened_run({path_, checked->id}, {});
@@ -76,12 +104,14 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   run.was_finished = opened->is_finished;
   if (opened->is_finished) run.watch.skip_joining();
   work_.notify_one();
-  if (run.launch.is_alone()) return &run;
-  // Another process that closes the run from now on must not take itself for the last.
-  const Instant limit = run.launch.seat ? deadline : std::min(deadline, now() + kAskTime);
-  await(lock, limit, [&] { return !run.watch.is_joining(); });
+  if (run.watch.is_first_writer()) return &run;
+  // From now on, another process that closes the run does not take itself for the last. And this one knows
+  // which blocks others have saved. Until it does, it calls no block busy.
+  const bool needs_seat = run.launch.seat && !run.launch.is_alone();
+  await(lock, needs_seat ? deadline : std::min(deadline, now() + kAskTime),
+        [&] { return !run.watch.is_joining(); });
   const std::string name = to_string(run.declaration.id);
-  if (run.launch.seat && run.watch.is_joining())
+  if (needs_seat && run.watch.is_joining())
     return fail(Code::kUnavailable, "cannot open {}: its ledger does not answer", name);
   if (run.watch.is_turned_away()) {
     return fail(Code::kInvalid,
