@@ -56,5 +56,26 @@ A connection counts its writer's steps from `open` on. If another one ends steps
 
 Asking only for steps of several parts was weighed too. A search reads the very register that the writer is about to commit, in several rounds of a quorum, and every large step of a burst would pay that.
 
-The two connections are nearly always a rank's and its worker's. So connections post each saved step in 24 KB of memory that forked processes share, and a step catches up with that before its first part leaves. It takes no message and no wait.
-`test_an_overtaken_connection_may_end_a_step_of_several_parts` and `test_also_in_turns_with_a_forked_worker` show it. A spawned worker or another program shares no memory: `test_also_if_another_program_has_overtaken_it` is expected to fail.
+The two connections are nearly always a rank's and its worker's. So connections posted each saved step in 24 KB of memory that forked processes share, and a step caught up with that before its first part left. It took no message and no wait.
+`test_an_overtaken_connection_may_end_a_step_of_several_parts` and `test_also_in_turns_with_a_forked_worker` show it. A spawned worker or another program shares no memory, and still got the conflict.
+
+### Binding the index late
+
+By then wrong guesses were repaired in four ways, and two kinds of false conflict were left. Now `step` only counts, and takes arrays at once. The index is fixed as the first part leaves:
+
+| The step | Its index |
+|---|---|
+| Follows one that the pool has placed, and that is not yet saved | The next |
+| Has one part | The counted one. After a conflict it and those behind it are held, and the pool is asked |
+| Has several parts | The pool is asked, while the first part is compressed |
+
+One function recounts the row of unsaved steps from each answer. The shared memory, the catching up and the session's own search after a conflict are gone.
+
+| Tried in thought | Why not |
+|---|---|
+| Count on from a guess that has just been saved | It may have been a resend of a step that another program has gone past |
+| The whole search of FIND_STEP | It reads the last step's number from its manifest, so large steps would wait for the store. The writer says where it presumes the seat to be, and one empty register confirms that (`test_a_step_of_several_parts_needs_no_store_for_its_index`) |
+| Ask while later guesses are under way | Their late refusals would hit the steps that had moved to their indexes |
+
+**Cost.** One read of a quorum for each step of several parts, whose parts now wait for the ledger. Two programs that write one seat at the same time still conflict.
+`test_also_if_another_program_has_overtaken_it` and the seeded `test_connections_that_take_turns_with_resends_and_large_steps_get_no_conflict` show it.

@@ -9,3 +9,5 @@
 **Test.** `test_a_connection_that_another_has_overtaken_may_end_a_new_step` and `test_so_may_it_submit_a_row_of_them`. `test_steps_that_are_begun_again_after_a_conflict_are_saved` now gets its conflict from a static field.
 
 **Cost.** `end` answers BUSY once.
+
+**Since** the [index is bound late](../writing-whole-steps.md#binding-the-index-late), a step of any size finds its place, and `end` needs no second call.

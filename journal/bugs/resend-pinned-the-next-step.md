@@ -14,5 +14,5 @@ Of 80 seeded runs in which two connections took turns, with resends and large st
 
 **Cost.** One look at shared memory for each step.
 
-**Left.** The tester of this fix found false conflicts for a new step that is followed by a resend, and for a step that is resent twice, while the pool is slow to answer. A row of steps with a resend in it cannot move.
-Taking the posted place at every step should mend both, but a resend of an older step would then wait for the pool, also in an outage. It has not been tried. `test_an_overtaken_connection_may_send_a_step_twice` is expected to fail.
+**Then** the tester of this fix found false conflicts for a new step that is followed by a resend, and for a step that is resent twice, while the pool is slow to answer. A row of steps with a resend in it cannot move.
+Shared memory and catching up are gone since: the [index is bound late](../writing-whole-steps.md#binding-the-index-late), and only the pool says what is a resend. `test_an_overtaken_connection_may_send_a_step_twice` passes.

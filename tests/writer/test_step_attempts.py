@@ -1,5 +1,8 @@
 """What becomes of a writer's attempts at whole steps: refused, abandoned, repeated or left open."""
 
+import contextlib
+import os
+import random
 import re
 import subprocess
 import sys
@@ -12,16 +15,20 @@ from numpy.testing import assert_array_equal
 import tidepool
 from support.processes import wait_until
 from support.writing import noise, paused, published
-from writer.ranks import assert_quiet, run
+from writer.ranks import assert_quiet, run, store_away
 
 ONES = np.ones(4)
 SEVERAL_PARTS = 5_000_000  # Floats.
 
 
+def connected(pool):
+    return tidepool.connect(pool.file, wait_timeout=60)
+
+
 @pytest.fixture
 def connection(shared_pool):
-    with tidepool.connect(shared_pool.file, wait_timeout=60) as connected:
-        yield connected
+    with connected(shared_pool) as made:
+        yield made
 
 
 def end(step):
@@ -261,7 +268,6 @@ def test_a_wrong_resend_does_not_take_the_next_step_with_it(shared_pool, connect
     assert (list(series.steps), list(series.values)) == ([10, 20, 30, 40], [1, 1, 30, 1])
 
 
-@pytest.mark.xfail(strict=True, raises=tidepool.Conflict, reason="a row of steps with a resend cannot move")
 def test_an_overtaken_connection_may_send_a_step_twice(shared_pool, connection):
     early = connection.open("twice-over", writer=0, writers=1)
     with tidepool.connect(shared_pool.file) as other:
@@ -275,11 +281,44 @@ def test_an_overtaken_connection_may_send_a_step_twice(shared_pool, connection):
     early.flush()
 
 
-@pytest.mark.xfail(strict=True, raises=tidepool.Conflict, reason="its saved parts have the place in them")
 def test_also_if_another_program_has_overtaken_it(shared_pool, connection):
     early = connection.open("programs", "r", writer=0, writers=1)
     assert_quiet(run(shared_pool, "programs", TAKING_TURNS + "write(sim := opened(), 10); sim.flush()"))
     write(early, 20, noise(SEVERAL_PARTS))
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("TIDEPOOL_TURNS", 4))))
+def test_connections_that_take_turns_with_resends_and_large_steps_get_no_conflict(shared_pool, seed):
+    chance, name, sent = random.Random(seed), f"turns-{seed}", {}
+    with connected(shared_pool) as one, connected(shared_pool) as other:
+        sims = [each.open(name, writer=0, writers=1) for each in (one, other)]
+        for turn in range(6):
+            sim = sims[turn % 2]
+            with paused(shared_pool) if chance.random() < 0.5 else contextlib.nullcontext():
+                # Only the pool knows an older step than the last that this connection has written.
+                numbers = sorted(chance.choices(list(sent)[-2:], k=chance.randrange(3))) if sent else []
+                for _ in range(chance.randrange(2, 4)):
+                    sent[number := max(sent, default=0) + 2] = chance.choice([1, 1, SEVERAL_PARTS])
+                    numbers += [number] * chance.choice([1, 1, 2])
+                for number in numbers:
+                    with sim.step(number) as step:
+                        step.put("u", np.full(sent[number], number, "float32"))
+            sim.flush(timeout=60)
+        sims[0].finish(max(sent))
+    results = tidepool.results(shared_pool.store)[name]
+    assert [(number, results[number]["u"][...].max()) for number in results.steps()] == [(n, n) for n in sent]
+
+
+def test_a_step_of_several_parts_needs_no_store_for_its_index(make_pool):
+    pool = make_pool(3)
+    with tidepool.connect(pool.file, wait_timeout=30) as connection:
+        sim = connection.open("jet", writer=0, writers=1)
+        write(sim, 0, ONES)
+        published(pool, "jet", 0)
+        with store_away(pool):
+            for number in 1, 2:
+                write(sim, number, noise(SEVERAL_PARTS))
+    assert published(pool, "jet", 2)
 
 
 def test_a_look_at_the_seat_lets_no_step_pass_those_that_wait(shared_pool, connection):

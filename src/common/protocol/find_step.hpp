@@ -10,8 +10,7 @@ struct SeatPlace {
   StepIndex next = 0;               // The seat has ended all the steps before this one.
   std::optional<int64_t> last;      // The number of the latest of them.
   std::optional<StepIndex> sought;  // The one with the number asked for.
-  bool has_digest = false;          // That one has the digest asked for.
-  MSGPACK_DEFINE(next, last, sought, has_digest)
+  MSGPACK_DEFINE(next, last, sought)
 };
 
 // Any helper takes it, any number of times, also for a closed run. kNotFound: the run may need opening again.
@@ -21,8 +20,10 @@ struct FindStep {
   RunId run;
   uint32_t seat = 0;
   std::optional<int64_t> number;
-  std::optional<Digest> digest;  // Of an ending.
-  MSGPACK_DEFINE(run, seat, number, digest)
+  // The seat is known to have come this far. If it has come no further, that is the answer, and needs no
+  // store.
+  std::optional<SeatPlace> presumed;
+  MSGPACK_DEFINE(run, seat, number, presumed)
 };
 
 }  // namespace tp

@@ -4,7 +4,6 @@
 #include "common/format/seats.hpp"
 #include "common/protocol/tuning.hpp"
 #include "helper/ledger/rules.hpp"
-#include "helper/publish/recall.hpp"
 #include "helper/publish/recall_number.hpp"
 
 namespace tp {
@@ -13,7 +12,11 @@ class SeatDesk::Search {
  public:
   Search(SeatDesk& desk, RunRef run, uint32_t seat) : desk_(desk), run_(std::move(run)), seat_(seat) {}
 
-  Task<Result<SeatPlace>> find(std::optional<int64_t> number, std::optional<Digest> digest) {
+  Task<Result<SeatPlace>> find(std::optional<int64_t> number, std::optional<SeatPlace> presumed) {
+    if (presumed && presumed->next < kMaxSteps) {
+      const Result<bool> ended = co_await read_register(presumed->next);
+      if (ended && !*ended) co_return *presumed;
+    }
     const Result<StepIndex> next = co_await find_next();
     if (!next) co_return fail(next.error());
     SeatPlace place{*next};
@@ -30,10 +33,6 @@ class SeatDesk::Search {
       if (*found < *number) low = step + 1;
       if (*found > *number) high = step;
     }
-    if (!place.sought || !digest) co_return place;
-    const Result<Digest> saved = co_await digest_at(*place.sought);
-    if (!saved) co_return fail(saved.error());
-    place.has_digest = *saved == *digest;
     co_return place;
   }
 
@@ -99,15 +98,6 @@ class SeatDesk::Search {
     co_return number;
   }
 
-  // Follows number_of().
-  Task<Result<Digest>> digest_at(StepIndex step) {
-    if (voted_.contains(step)) co_return voted_.at(step);
-    const std::vector<Slot> slots{seat_};
-    Result<Digests> published = co_await recall_digests(desk_.node_, run_, step, slots);
-    if (!published) co_return fail(published.error());
-    co_return (*published)[seat_];
-  }
-
   SeatDesk& desk_;
   RunRef run_;
   uint32_t seat_;
@@ -140,7 +130,7 @@ Task<> SeatDesk::answer(FindStep request, Caller caller) {
   }
   const Heartbeat heartbeat(node_.loop, caller, kMostLate);
   Search search(*this, *run, request.seat);
-  const Result<SeatPlace> place = co_await search.find(request.number, request.digest);
+  const Result<SeatPlace> place = co_await search.find(request.number, request.presumed);
   caller.reply(place);
 }
 

@@ -35,7 +35,7 @@ struct OutgoingBlock {
   ShrinkPiece shrink;  // Optional.
   std::optional<ShrunkAhead> shrunk;
   std::optional<RecordBuilder> begun;  // With the chunks that were compressed as they were digested.
-  bool is_presumed_new = false;        // Of an ending: its index was counted, and not looked up.
+  bool is_presumed_new = false;        // Of an ending: it is no resend.
   std::optional<int64_t> follows;      // If so, the number of the step that was counted before it.
   Rim rim = 0;
   Digest with_rim;

@@ -30,7 +30,7 @@ void SeatOrder::note_place(uint32_t seat, const SeatPlace& place) {
   if (place.next < known.next) return;
   known.next = place.next;
   known.last = place.last;
-  known.refusals.erase(known.refusals.begin(), known.refusals.upper_bound(place.next));
+  known.refusals.clear();
 }
 
 void SeatOrder::note_part(const OutgoingBlock& part, const Staged& staged, Instant now) {
@@ -158,13 +158,13 @@ Result<> SeatOrder::check_turn(const OutgoingBlock& ending) const {
   };
   const auto attempt = place.attempts.find({ending.step, ending.digest});
   if (attempt != place.attempts.end() && attempt->second) return follows(*attempt->second);
+  if (ending.step == place.next && ending.is_presumed_new && ending.follows != place.last)
+    return fail(Code::kConflict, "another connection has gone on with writer {} before step {}", ending.slot,
+                number);
   if (ending.step == place.next && number <= place.last) {
     return fail(Code::kInvalid, "step numbers must rise, and writer {} has ended step {} before step {}",
                 ending.slot, *place.last, number);
   }
-  if (ending.step == place.next && ending.is_presumed_new && ending.follows != place.last)
-    return fail(Code::kConflict, "another connection has gone on with writer {} before step {}", ending.slot,
-                number);
   if (ending.step <= place.next) return {};
   const auto refusal = place.refusals.lower_bound(place.next);
   if (refusal == place.refusals.end() || refusal->first >= ending.step)

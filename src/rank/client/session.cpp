@@ -100,17 +100,13 @@ class Session::State {
   }
 
   Task<Result<SeatPlace>> find_step(RunHandle handle, uint32_t seat, std::optional<int64_t> number,
-                                    Duration timeout) {
+                                    std::optional<SeatPlace> presumed, Duration timeout) {
     RunState& run = runs_.at(handle);
-    const FindStep request{run.declaration.id, seat, number};
+    const FindStep request{run.declaration.id, seat, number, presumed};
     const Result<SeatPlace> place = co_await ask_about(run, request, timeout);
-    if (place) note_place(handle, seat, *place);
-    co_return place;
-  }
-
-  void note_place(RunHandle handle, uint32_t seat, const SeatPlace& place) {
-    runs_.at(handle).seats.note_place(seat, place);
+    if (place) run.seats.note_place(seat, *place);
     seats_changed_.notify();
+    co_return place;
   }
 
   Task<Result<SendReport>> send(RunHandle handle, OutgoingBlock block, Instant called) {
@@ -183,32 +179,12 @@ class Session::State {
     run.seats.begin_attempt(ending);
     Result<SendReport> report = co_await send_for_vote(run, ending, called);
     run.seats.end_attempt(ending);
-    if (!report && report.error().code == Code::kConflict && ending.is_presumed_new)
-      report = co_await seek_elsewhere(run, ending, report.error(), called + kAnswerBy);
     if (report && report->outcome == Outcome::kInDoubt) run.history.note_doubt(ending);
     if (report && report->outcome == Outcome::kSaved) run.seats.note_saved(ending);
     if (!report) run.seats.note_refused(ending, report.error());
     run.seats.forget_before(run.history.published());
     seats_changed_.notify();
     co_return report;
-  }
-
-  // Another program may have gone on with the seat. A digest does not cover the index, so no part is needed.
-  Task<Result<SendReport>> seek_elsewhere(RunState& run, const OutgoingBlock& ending, Error conflict,
-                                          Instant deadline) {
-    const Inbox<Result<SeatPlace>> answer(loop_);
-    const FindStep request{run.declaration.id, ending.slot, number_in(ending.digest), ending.digest};
-    start<Result<SeatPlace>>(ask_about(run, request, kAnswerBy), answer.sink());
-    const std::optional<Result<SeatPlace>> place = co_await answer.until(deadline);
-    if (!place || (!*place && !place->error().permanent()))
-      co_return SendReport{Outcome::kInDoubt, "another program has the seat, and may have ended this step"};
-    if (!*place) co_return fail(place->error());
-    if (request.number > (*place)->last) {
-      run.seats.note_place(ending.slot, **place);
-      co_return SendReport{.reason = std::move(conflict.message), .place = **place};
-    }
-    if (!(*place)->has_digest) co_return fail(std::move(conflict));
-    co_return SendReport{.outcome = Outcome::kSaved, .is_elsewhere = true};
   }
 
   Task<Result<Staged>> stage_ending(RunState& run, Effort& effort, OutgoingBlock ending, Instant deadline) {
@@ -452,12 +428,8 @@ bool Session::is_finished(RunHandle run) const { return state_->is_finished(run)
 bool Session::is_unproved(RunHandle run) const { return state_->is_unproved(run); }
 
 void Session::find_step(RunHandle run, uint32_t seat, std::optional<int64_t> number, Duration timeout,
-                        std::function<void(Result<SeatPlace>)> done) {
-  state_->start(state_->find_step(run, seat, number, timeout), std::move(done));
-}
-
-void Session::note_place(RunHandle run, uint32_t seat, const SeatPlace& place) {
-  state_->note_place(run, seat, place);
+                        std::function<void(Result<SeatPlace>)> done, std::optional<SeatPlace> presumed) {
+  state_->start(state_->find_step(run, seat, number, presumed, timeout), std::move(done));
 }
 
 void Session::send(RunHandle run, OutgoingBlock block, Instant called,

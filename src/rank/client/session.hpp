@@ -30,10 +30,6 @@ enum class Outcome : uint8_t { kSaved = 0, kBusy = 1, kInDoubt = 2 };
 struct SendReport {
   Outcome outcome = Outcome::kBusy;
   std::string reason;  // Why it was not saved.
-  // Of a saved ending: another program had ended that very step, and at a later index.
-  bool is_elsewhere = false;
-  // Of a busy ending that is presumed new: it can never be saved at its index, but may follow this place.
-  std::optional<SeatPlace> place;
 };
 
 class Session {
@@ -57,9 +53,8 @@ class Session {
   // In a run of whole steps: where a seat stands, and which of its steps has `number`. It retries until
   // `timeout`. It must have succeeded once before the seat's first ending is sent.
   void find_step(RunHandle run, uint32_t seat, std::optional<int64_t> number, Duration timeout,
-                 std::function<void(Result<SeatPlace>)> done);
-  // Such an answer, from another connection.
-  void note_place(RunHandle run, uint32_t seat, const SeatPlace& place);
+                 std::function<void(Result<SeatPlace>)> done,
+                 std::optional<SeatPlace> presumed = std::nullopt);
 
   // One attempt, answered within 2 s of `called` (the moment that the user's call began). Errors are
   // permanent: kInvalid, kConflict or kClosed. After kBusy or kInDoubt, the same call may be made again at

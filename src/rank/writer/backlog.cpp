@@ -35,8 +35,8 @@ void Backlog::withdraw(Ticket ticket, const std::optional<Error>& cause) {
 
 void Backlog::prepared(Ticket ticket, Result<OutgoingBlock> block) {
   if (!block) return give_up(ticket, block.error());
-  ready_.emplace(block->step, ticket);
   Entry& entry = entries_.at(ticket);
+  if (!entry.is_held) ready_.emplace(block->step, ticket);
   entry.block = std::move(*block);
   if (declaration_.writers == 0) return;
   held_bytes_ -= SlabCache::capacity_for(entry.bytes);
@@ -44,11 +44,21 @@ void Backlog::prepared(Ticket ticket, Result<OutgoingBlock> block) {
   held_bytes_ += SlabCache::capacity_for(entry.bytes);
 }
 
-void Backlog::move(Ticket ticket, StepIndex step, const std::function<void(OutgoingBlock&)>& change) {
+bool Backlog::hold(Ticket ticket) {
   Entry& entry = entries_.at(ticket);
-  if (ready_.erase({std::exchange(entry.placement.key.first, step), ticket}) > 0)
-    ready_.emplace(step, ticket);
-  if (!entry.block.record.empty()) change(entry.block);
+  entry.is_held = true;
+  ready_.erase({entry.block.step, ticket});
+  return under_way_.contains(ticket);
+}
+
+void Backlog::move(Ticket ticket, StepIndex step, const std::function<void(OutgoingBlock&)>& change) {
+  const bool is_under_way = hold(ticket);
+  Entry& entry = entries_.at(ticket);
+  entry.is_held = false;
+  entry.placement.key.first = step;
+  if (entry.block.record.empty()) return;
+  change(entry.block);
+  if (!is_under_way) ready_.emplace(step, ticket);
 }
 
 std::vector<Backlog::Attempt> Backlog::start_attempts() {
@@ -82,7 +92,7 @@ void Backlog::answered(Ticket ticket, const Result<SendReport>& answer) {
     return remove(ticket);
   }
   last_refusal_ = answer->reason;
-  ready_.emplace(entries_.at(ticket).block.step, ticket);
+  if (const Entry& entry = entries_.at(ticket); !entry.is_held) ready_.emplace(entry.block.step, ticket);
 }
 
 bool Backlog::settled_before(Ticket ticket) const {

@@ -34,7 +34,9 @@ class Backlog {
   // put that has failed.
   void withdraw(Ticket ticket, const std::optional<Error>& cause);
   void prepared(Ticket ticket, Result<OutgoingBlock> block);
-  // Gives a part another step. `change` does that to its block, if it is prepared.
+  // No attempt at it starts until it is moved. True if one is under way.
+  bool hold(Ticket ticket);
+  // Gives a part its step, which may be another. `change` does that to its block, if it is prepared.
   void move(Ticket ticket, StepIndex step, const std::function<void(OutgoingBlock&)>& change);
   // The attempts to start now. The lowest step goes first, since the pool may refuse later ones until it has
   // it.
@@ -68,6 +70,7 @@ class Backlog {
     pid_t thread = 0;
     size_t bytes = 0;
     OutgoingBlock block;
+    bool is_held = false;
   };
 
   void remove(Ticket ticket);

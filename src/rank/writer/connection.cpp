@@ -41,9 +41,11 @@ void Connection::send(Session::RunHandle run, OutgoingBlock block, Instant calle
 }
 
 void Connection::find_step(Session::RunHandle run, uint32_t seat, std::optional<int64_t> number,
-                           Duration timeout, Done<SeatPlace> done) {
+                           std::optional<SeatPlace> presumed, Duration timeout, Done<SeatPlace> done) {
   call<SeatPlace>(
-      [=, this](auto answer) { session_->find_step(run, seat, number, timeout, std::move(answer)); },
+      [=, this](auto answer) {
+        session_->find_step(run, seat, number, timeout, std::move(answer), presumed);
+      },
       std::move(done));
 }
 
@@ -59,10 +61,6 @@ template void Connection::ask(Declaration, CheckRun, Duration, Done<RunProgress>
 template void Connection::ask(Declaration, ListRunEnds, Duration, Done<std::vector<RunEnd>>);
 template void Connection::ask(Declaration, FindMarkedStep, Duration, Done<FindMarkedStep::Reply>);
 template void Connection::ask(Declaration, CloseRun, Duration, Done<NoReply>);
-
-void Connection::note_place(Session::RunHandle run, uint32_t seat, const SeatPlace& place) {
-  loop_->post([=, this] { session_->note_place(run, seat, place); });
-}
 
 void Connection::stop() {
   std::call_once(joined_, [this] {

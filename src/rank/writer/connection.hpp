@@ -32,11 +32,10 @@ class Connection {
   // if the connection has stopped.
   void open(Declaration declaration, Duration timeout, Done<OpenRun> done);
   void send(Session::RunHandle run, OutgoingBlock block, Instant called, Done<SendReport> done);
-  void find_step(Session::RunHandle run, uint32_t seat, std::optional<int64_t> number, Duration timeout,
-                 Done<SeatPlace> done);
+  void find_step(Session::RunHandle run, uint32_t seat, std::optional<int64_t> number,
+                 std::optional<SeatPlace> presumed, Duration timeout, Done<SeatPlace> done);
   template <class Request>
   void ask(Declaration run, Request request, Duration timeout, Done<typename Request::Reply> done);
-  void note_place(Session::RunHandle run, uint32_t seat, const SeatPlace& place);
 
   // True if ranks here take turns at compressing, which only send() waits for.
   [[nodiscard]] bool lacks_cores() const { return lacks_cores_; }

@@ -1,17 +1,10 @@
 #include "rank/writer/seat_steps.hpp"
 
-#include "rank/client/outgoing_part.hpp"
-
 namespace tp {
 namespace {
 
 using AttemptState = StepAttempt::State;
-
-void address(const StepAttempt& attempt, OutgoingBlock& part) {
-  move_part(part, attempt.index);
-  part.is_presumed_new = !attempt.is_resend;
-  part.follows = attempt.number_before;
-}
+using Footing = StepAttempt::Footing;
 
 }  // namespace
 
@@ -19,45 +12,16 @@ std::string SeatSteps::describe(int64_t number) const {
   return fmt::format("step {} of writer {} of {}", number, seat_, to_string(declaration_.id));
 }
 
-void SeatSteps::learn(const SeatPlace& place) {
-  if (in_hand_) return;
-  is_overtaken_ = false;
-  // Such a step has yet to move, and later ones must stay behind it.
-  const auto is_new = [&](const auto& item) {
-    return item.second->state == AttemptState::kQueued && item.second->number > place.last;
-  };
-  if (place.next <= next_ || std::ranges::any_of(unsaved_, is_new)) return;
-  for (const auto& [serial, attempt] : unsaved_) attempt->is_passed = true;
-  next_ = place.next;
-  last_ = place.last;
+const StepAttempt* SeatSteps::find_queued(int64_t number) const {
+  const auto found = std::find_if(unsaved_.rbegin(), unsaved_.rend(), [&](const auto& item) {
+    return item.second->state == AttemptState::kQueued && item.second->number == number;
+  });
+  return found == unsaved_.rend() ? nullptr : found->second.get();
 }
 
-bool SeatSteps::catch_up(const SeatPlace& place) {
-  const auto first = std::ranges::find_if(
-      unsaved_, [](const auto& item) { return !item.second->is_settled() && !item.second->is_resend; });
-  return first != unsaved_.end() && first->second->number > place.last && move_on(*first->second, place);
+bool SeatSteps::must_look_up(int64_t number) const {
+  return number <= last_ && number != known_.last && find_queued(number) == nullptr;
 }
-
-bool SeatSteps::pass_resends(const SeatPlace& place) {
-  if (is_overtaken_ || place.next <= next_ || last_ > place.last) return false;
-  const auto is_presumed_new = [](const auto& item) {
-    return item.second->state == AttemptState::kQueued && !item.second->is_resend;
-  };
-  if (std::ranges::none_of(unsaved_, is_presumed_new)) return false;
-  learn(place);
-  return next_ == place.next;
-}
-
-std::optional<StepIndex> SeatSteps::recall(int64_t number) const {
-  if (number > last_) return next_;
-  if (number == last_) return next_ - 1;
-  for (const auto& [serial, attempt] : unsaved_) {
-    if (attempt->state == AttemptState::kQueued && attempt->number == number) return attempt->index;
-  }
-  return std::nullopt;
-}
-
-bool SeatSteps::must_look_up(int64_t number) const { return is_overtaken_ || !recall(number); }
 
 Error SeatSteps::still_in_hand() const {
   return {Code::kInvalid,
@@ -68,23 +32,24 @@ Error SeatSteps::still_in_hand() const {
 
 Result<AttemptRef> SeatSteps::begin(int64_t number, std::optional<StepIndex> found) {
   if (in_hand_ && in_hand_->number != number) return fail(still_in_hand());
-  if (in_hand_) {
-    found = in_hand_->index;
-    abandon(in_hand_->serial, "it was begun again");
-  }
-  if (!found) found = recall(number);
-  if (!found) {
+  if (in_hand_) abandon(in_hand_->serial, "it was begun again");
+  if (!found && number == known_.last) found = known_.next - 1;
+  const StepAttempt* const twin = found || number > last_ ? nullptr : find_queued(number);
+  if (!found && number <= last_ && twin == nullptr) {
     return fail(Code::kInvalid,
                 "step numbers must rise, but {} is ended, and the run has no step {} before it",
                 describe(*last_), number);
   }
+  const bool is_bound = found || (twin != nullptr && twin->footing == Footing::kBound);
+  const StepIndex index = found.value_or(twin == nullptr ? next_ : twin->index);
   in_hand_ =
       std::make_shared<StepAttempt>(StepAttempt{.serial = ++serials_,
                                                 .number = number,
-                                                .index = *found,
-                                                .is_resend = *found < next_ || number <= last_,
+                                                .index = index,
+                                                .is_resend = found || twin != nullptr,
                                                 .number_before = last_,
-                                                .catalog = std::make_shared<StepCatalog>(marks_, *found)});
+                                                .footing = is_bound ? Footing::kBound : Footing::kCounted,
+                                                .catalog = std::make_shared<StepCatalog>(marks_, index)});
   return unsaved_[serials_] = in_hand_;
 }
 
@@ -105,6 +70,7 @@ Result<AttemptRef> SeatSteps::find_open(uint64_t serial) const {
 Backlog::Ticket SeatSteps::add_to_backlog(const AttemptRef& attempt, Slot slot, size_t bytes, pid_t thread) {
   const Backlog::Ticket ticket =
       backlog_.add_part({.step = attempt->number, .key = {attempt->index, slot}}, bytes, thread);
+  if (!attempt->may_leave()) backlog_.hold(ticket);
   attempt->tickets.insert(ticket);
   by_ticket_[ticket] = attempt;
   return ticket;
@@ -112,7 +78,7 @@ Backlog::Ticket SeatSteps::add_to_backlog(const AttemptRef& attempt, Slot slot, 
 
 PartJob SeatSteps::cut_part(const AttemptRef& attempt, pid_t thread) {
   PartJob job{attempt, attempt->catalog, attempt->cutter.cut()};
-  attempt->is_pinned = true;
+  let_leave(attempt, false);
   job.ticket = add_to_backlog(attempt, part_slot(seat_, job.raw.n), job.raw.held_bytes, thread);
   return job;
 }
@@ -121,6 +87,7 @@ Result<PartJob> SeatSteps::cut_ending(const AttemptRef& attempt) {
   if (attempt->unfinished_calls > 0)
     return fail(Code::kInvalid, "{} cannot end while a put to it is under way", describe(attempt->number));
   attempt->state = AttemptState::kHeld;
+  let_leave(attempt, !are_sent_apart(attempt->catalog->attributes()));
   attempt->marks = attempt->catalog->given_marks();
   attempt->raw_ending_bytes = attempt->cutter.held_bytes() + attempt->catalog->attribute_bytes();
   if (!attempt->cutter.has_values()) unasked_bytes_ += SlabCache::capacity_for(attempt->raw_ending_bytes);
@@ -130,7 +97,6 @@ Result<PartJob> SeatSteps::cut_ending(const AttemptRef& attempt) {
 std::optional<PartJob> SeatSteps::cut_attributes(const PartJob& ending, pid_t thread) {
   const uint32_t n = ending.raw.n;
   if (n + 1 >= kMaxPartsOfASeat || !are_sent_apart(ending.catalog->attributes())) return std::nullopt;
-  ending.attempt->is_pinned = true;
   const Backlog::Ticket ticket =
       add_to_backlog(ending.attempt, part_slot(seat_, n), ending.catalog->attribute_bytes(), thread);
   return PartJob{ending.attempt, ending.catalog, {.n = n}, ticket, true};
@@ -164,43 +130,11 @@ void SeatSteps::built(const PartJob& job, Result<OutgoingBlock> part) {
   if (!ticket) attempt.ending = std::move(*part);
 }
 
-Result<SendReport> SeatSteps::review(Backlog::Ticket ticket, StepIndex sent_as, Result<SendReport> answer) {
-  if (!by_ticket_.contains(ticket)) return answer;
-  return review(*by_ticket_.at(ticket), sent_as, std::move(answer));
-}
-
-Result<SendReport> SeatSteps::review(const StepAttempt& attempt, StepIndex sent_as,
-                                     Result<SendReport> answer) {
-  if (sent_as == attempt.index) {
-    if (!answer || !answer->place || attempt.is_settled()) return answer;
-    const bool is_first = std::ranges::none_of(unsaved_, [&](const auto& item) {
-      return !item.second->is_settled() && !item.second->is_resend && item.first < attempt.serial;
-    });
-    if (is_first && !move_on(attempt, *answer->place)) return fail(Error{Code::kConflict, answer->reason});
-  }
-  return SendReport{attempt.doubts > 1 ? Outcome::kInDoubt : Outcome::kBusy,
-                    "another connection has taken its writer further"};
-}
-
-bool SeatSteps::move_on(const StepAttempt& first, const SeatPlace& place) {
-  std::vector<StepAttempt*> row;
-  for (auto item = unsaved_.find(first.serial); item != unsaved_.end(); ++item) {
-    StepAttempt& attempt = *item->second;
-    if (attempt.is_settled()) continue;
-    if (attempt.is_pinned || attempt.is_resend || attempt.index != first.index + row.size()) return false;
-    row.push_back(&attempt);
-  }
-  if (place.next <= first.index || next_ + (in_hand_ ? 1 : 0) != first.index + row.size()) return false;
-  std::tie(next_, last_) = std::tie(place.next, place.last);
-  for (StepAttempt* attempt : row) {
-    attempt->index = next_;
-    attempt->number_before = last_;
-    if (attempt->ending) address(*attempt, *attempt->ending);
-    if (!attempt->ending_ticket) continue;
-    backlog_.move(*attempt->ending_ticket, attempt->index, std::bind_front(address, std::cref(*attempt)));
-    pass(*attempt);
-  }
-  return true;
+Result<SendReport> SeatSteps::review(Backlog::Ticket ticket, Result<SendReport> answer) {
+  if (by_ticket_.contains(ticket) && note_miss(*by_ticket_.at(ticket), answer))
+    answer = SendReport{Outcome::kInDoubt, "another connection has taken its writer further"};
+  recalled_.erase(ticket);
+  return answer;
 }
 
 void SeatSteps::answered(Backlog::Ticket ticket, const Result<SendReport>& answer) {
@@ -210,28 +144,41 @@ void SeatSteps::answered(Backlog::Ticket ticket, const Result<SendReport>& answe
   const AttemptRef& attempt = entry.mapped();
   attempt->tickets.erase(ticket);
   if (!answer) return give_up(attempt, answer.error());
-  if (ticket == attempt->ending_ticket) save(attempt, *answer);
+  if (ticket == attempt->ending_ticket) save(attempt);
 }
 
-void SeatSteps::ended(const AttemptRef& attempt, const Result<SendReport>& answer) {
-  if (attempt->state != AttemptState::kHeld) return;
-  if (!answer) return give_up(attempt, answer.error());
-  if (answer->outcome == Outcome::kSaved) save(attempt, *answer);
-  if (answer->outcome == Outcome::kBusy) --attempt->doubts;
+void SeatSteps::begin_ending(StepAttempt& attempt) {
+  ++attempt.doubts;
+  ++endings_under_way_;
 }
 
-void SeatSteps::save(const AttemptRef& attempt, const SendReport& report) {
-  is_overtaken_ |= report.is_elsewhere;
+std::optional<Result<SendReport>> SeatSteps::ended(const AttemptRef& attempt, Result<SendReport> answer) {
+  --endings_under_way_;
+  if (attempt->state != AttemptState::kHeld) return answer;
+  const bool has_missed = note_miss(*attempt, answer);
+  if (has_missed || (answer && answer->outcome == Outcome::kBusy)) --attempt->doubts;
+  if (has_missed) return std::nullopt;
+  if (!answer) give_up(attempt, answer.error());
+  if (answer && answer->outcome == Outcome::kSaved) save(attempt);
+  return answer;
+}
+
+void SeatSteps::save(const AttemptRef& attempt) {
   attempt->state = AttemptState::kSaved;
   pass(*attempt);
   unsaved_.erase(attempt->serial);
+  unbound_.erase(attempt->serial);
+  note_place({attempt->index + 1, attempt->number});
+  while (!unbound_.empty()) {
+    const AttemptRef twin = unsaved_.at(*unbound_.begin());
+    if (twin->number != attempt->number || !twin->is_resend) break;
+    bind(twin, attempt->index);
+  }
 }
 
 // A seat's steps have no gaps, so those that were to follow a new one fail with it.
 void SeatSteps::give_up(const AttemptRef& attempt, const Error& why) {
-  const bool was_counted =
-      attempt->state == AttemptState::kQueued && !attempt->is_resend && !attempt->is_passed;
-  is_overtaken_ |= why.code == Code::kConflict && !attempt->is_resend;
+  const bool was_counted = attempt->state == AttemptState::kQueued && !attempt->is_resend;
   drop(*attempt, why);
   if (!was_counted) return;
   const Error follows{why.code, fmt::format("{} has failed: {}", describe(attempt->number), why.message)};
@@ -248,6 +195,7 @@ void SeatSteps::drop(StepAttempt& attempt, const Error& why) {
     backlog_.withdraw(ticket, ticket == attempt.ending_ticket ? std::optional(why) : std::nullopt);
     by_ticket_.erase(ticket);
   }
+  unbound_.erase(attempt.serial);
   attempt.state = AttemptState::kFailed;
   attempt.failure = why;
   attempt.catalog.reset();

@@ -1,5 +1,9 @@
 // The steps of one writer of a run: their indexes, and what has become of each attempt at one. It has one
 // step in hand at a time, and any number in its run's backlog. No threads or I/O.
+//
+// Another program may have taken the writer further, so counting gives only a likely index. A part that has
+// been saved at a wrong one is gone from the buffer. So only a step of one part is sent on a guess, and any
+// other waits for the pool's word.
 #pragma once
 
 #include "common/protocol/find_step.hpp"
@@ -17,14 +21,23 @@ struct StepAttempt {
     kFailed,  // Or abandoned.
   };
 
+  // What its index rests on.
+  enum class Footing : uint8_t {
+    kCounted,  // It has no part to send yet.
+    kGuessed,  // Its one part is sent there, and a conflict only shows that the guess was wrong.
+    kAwaited,  // Its parts wait for the pool's word.
+    kBound,    // By that word, or by counting on from a step that has it and is not yet saved.
+  };
+
   uint64_t serial = 0;
   int64_t number = 0;
   StepIndex index = 0;
   StepLabel label;
   bool is_resend = false;
   std::optional<int64_t> number_before;
-  bool is_pinned = false;  // To its index, by a static field or by a part that has left.
-  bool is_passed = false;  // The seat is known to be past its number, so later steps do not rest on it.
+  Footing footing = Footing::kCounted;
+  bool has_missed = false;  // Its guess was wrong, so another program may have ended this very step.
+  bool has_static_field = false;
 
   State state = State::kOpen;
   Error failure;
@@ -42,6 +55,7 @@ struct StepAttempt {
   std::optional<Digest> part_of_attributes;  // Once it is built, if the step has one.
 
   [[nodiscard]] bool is_settled() const { return state >= State::kSaved; }
+  [[nodiscard]] bool may_leave() const { return footing == Footing::kGuessed || footing == Footing::kBound; }
 };
 
 using AttemptRef = std::shared_ptr<StepAttempt>;
@@ -53,6 +67,14 @@ struct PartJob {
   RawPart raw;
   std::optional<Backlog::Ticket> ticket;  // An ending has none.
   bool is_of_attributes = false;
+};
+
+// For FindStep.
+struct IndexQuestion {
+  uint64_t serial = 0;
+  StepIndex likely = 0;
+  int64_t number = 0;
+  std::optional<SeatPlace> presumed;
 };
 
 class SeatSteps {
@@ -67,17 +89,16 @@ class SeatSteps {
   [[nodiscard]] std::string describe(int64_t number) const;
   // What the pool has said of the seat.
   void learn(const SeatPlace& place);
-  // Moves the new steps that are not saved to behind that place. False if they need not move, or cannot.
-  bool catch_up(const SeatPlace& place);
-  // Learns it if a step that waits was taken for a new one, though it is not past that place. Steps that were
-  // counted from it could not move. False if nothing has changed.
-  bool pass_resends(const SeatPlace& place);
+  // The next to put, if a step waits for its index and no answer could be outdated by a guess that is under
+  // way.
+  std::optional<IndexQuestion> take_question();
+  // Gives the steps that have an index from now on.
+  std::vector<AttemptRef> found(const IndexQuestion& question, const Result<SeatPlace>& place);
 
   // Only arrays ask for room in the buffer, so a long row of steps without any must do so too.
   [[nodiscard]] bool must_ask_for_room() const { return unasked_bytes_ > kMaxAttributeBytes; }
   void note_room() { unasked_bytes_ = 0; }
 
-  [[nodiscard]] bool is_overtaken() const { return is_overtaken_; }
   // True if only the pool can know which step has this number.
   [[nodiscard]] bool must_look_up(int64_t number) const;
   // `found` is the pool's answer, if one was needed. An attempt in hand at the same step is abandoned.
@@ -95,14 +116,14 @@ class SeatSteps {
   // Leaves a held attempt to the backlog.
   void queue(const AttemptRef& attempt, pid_t thread);
   void built(const PartJob& job, Result<OutgoingBlock> part);
-  // What an answer means to the backlog, or to the caller. If another connection has taken the step's index,
-  // this moves it and those behind it on, to be tried again.
-  Result<SendReport> review(Backlog::Ticket ticket, StepIndex sent_as, Result<SendReport> answer);
-  Result<SendReport> review(const StepAttempt& attempt, StepIndex sent_as, Result<SendReport> answer);
+  // What an answer means to the backlog. After a wrong guess, that step and those behind it wait for the
+  // pool.
+  Result<SendReport> review(Backlog::Ticket ticket, Result<SendReport> answer);
   // Follows Backlog::answered().
   void answered(Backlog::Ticket ticket, const Result<SendReport>& answer);
-  // The answer to the caller's own attempt.
-  void ended(const AttemptRef& attempt, const Result<SendReport>& answer);
+  // These two enclose the caller's own attempt. After a wrong guess its answer is empty.
+  void begin_ending(StepAttempt& attempt);
+  std::optional<Result<SendReport>> ended(const AttemptRef& attempt, Result<SendReport> answer);
   // Does nothing unless the attempt is in hand. One that may be saved cannot be taken back, so it is queued.
   void abandon(uint64_t serial, std::string_view why);
   // For a connection that closes: an error if a step is in hand, which is abandoned.
@@ -114,12 +135,21 @@ class SeatSteps {
   [[nodiscard]] Result<StepIndex> index_of_last(int64_t number) const;
 
  private:
-  [[nodiscard]] std::optional<StepIndex> recall(int64_t number) const;
+  // The latest that is queued with this number, or null.
+  [[nodiscard]] const StepAttempt* find_queued(int64_t number) const;
   [[nodiscard]] Error still_in_hand() const;
   Backlog::Ticket add_to_backlog(const AttemptRef& attempt, Slot slot, size_t bytes, pid_t thread);
-  bool move_on(const StepAttempt& first, const SeatPlace& place);
+  // These are in seat_steps_indexes.cpp.
+  void let_leave(const AttemptRef& attempt, bool is_only_part);
+  void bind(const AttemptRef& attempt, StepIndex index);
+  // True if the answer only shows that its guess was wrong.
+  bool note_miss(StepAttempt& attempt, const Result<SendReport>& answer);
+  void recount(std::vector<AttemptRef>& bound);
+  void note_place(const SeatPlace& place);
+  static void address(const StepAttempt& attempt, OutgoingBlock& part);
+
   void pass(const StepAttempt& attempt);
-  void save(const AttemptRef& attempt, const SendReport& report);
+  void save(const AttemptRef& attempt);
   void give_up(const AttemptRef& attempt, const Error& why);
   void drop(StepAttempt& attempt, const Error& why);
 
@@ -128,7 +158,12 @@ class SeatSteps {
   const uint32_t seat_;
   StepIndex next_ = 0;  // These two count the steps that are saved or queued.
   std::optional<int64_t> last_;
-  bool is_overtaken_ = false;  // Another program has ended steps that those do not count.
+  SeatPlace known_;             // The seat has come at least this far.
+  AttemptRef basis_;            // The latest new step to be bound.
+  std::set<uint64_t> unbound_;  // The serials of those that are guessed, and then of those that are awaited.
+  std::set<Backlog::Ticket> recalled_;  // Guesses that are under way behind a wrong one.
+  size_t endings_under_way_ = 0;        // The caller's own attempts.
+  bool is_asking_ = false;
   uint64_t serials_ = 0;
   size_t unasked_bytes_ = 0;
   AttemptRef in_hand_;  // Open or held.

@@ -148,6 +148,8 @@ void Writer::work_in_background() {
     work_due_ = next == runs_.end() ? Instant::max() : next->watch.next_question();
     if (work_due_ <= now()) {
       ask_about(*next, std::move(lock));
+    } else if (!index_questions_.empty()) {
+      ask_for_index(std::move(lock));
     } else if (!copies_.empty()) {
       prepare_copy(std::move(lock));
     } else if (!parts_.empty()) {

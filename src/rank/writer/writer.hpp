@@ -161,10 +161,9 @@ class Writer {
   Result<> take_piece(Seated seat, const AttemptRef& attempt, const StepPiece& piece, Instant deadline,
                       Lock& lock);
   void build_next_part(Lock lock);
+  void ask_for_index(Lock lock);
   void ask_about(Run& run, Lock lock);
   void reopen(Run& run);
-  // One attempt. The process's other connections hear of a step that it ends.
-  void start_sending(const Run& run, OutgoingBlock block, Instant called, Connection::Done<SendReport> done);
   void advance(Run& run, Lock lock);
   // Follows every change to a watch.
   void attend(Run& run, Lock lock);
@@ -178,8 +177,8 @@ class Writer {
   Result<> admit_put(Run& run, StepIndex step);
   // Sends the attempt's part off, if the piece belongs in the next.
   Result<> make_way(Seated seat, const AttemptRef& attempt, const StepPiece& piece);
-  // Before a part leaves, which ties its step to its index.
-  void catch_up(Seated seat, const StepAttempt& attempt);
+  // Follows every change to a seat's steps.
+  void seek_index(Seated seat);
   void build_later(Seated seat, PartJob job);
   // Has the ending built, if the attempt is still open. Null if it is saved.
   Result<AttemptRef> stop_taking(Seated seat, uint64_t serial);
@@ -205,6 +204,7 @@ class Writer {
   RoomClaims claims_;
   std::deque<Copy> copies_;
   std::deque<std::pair<Seated, PartJob>> parts_;
+  std::deque<std::pair<Seated, IndexQuestion>> index_questions_;
   bool closed_ = false;
 
   Connection connection_;

@@ -42,8 +42,8 @@ Result<SendReport> Writer::send_once(Run& run, OutgoingBlock block, Instant call
   const StepIndex step = block.step;
   run.watch.took(block.key());
   lock.unlock();
-  Result<SendReport> answer =
-      wait_for_answer<SendReport>([&](auto done) { start_sending(run, std::move(block), called, done); });
+  Result<SendReport> answer = wait_for_answer<SendReport>(
+      [&](auto done) { connection_.send(run.handle, std::move(block), called, done); });
   lock.lock();
   answer = run.watch.attempted(step, std::move(answer), now());
   if (answer && answer->outcome == Outcome::kBusy && step >= run.watch.refused_from())
@@ -230,15 +230,16 @@ void Writer::advance(Run& run, Lock lock) {
       Lock answering(mutex_);
       if (closed_) return;
       SeatSteps* const steps = run.declaration.writers > 0 ? &run.seats.at(seat_of(key.second)) : nullptr;
-      const Result<SendReport> answer = run.watch.attempted(
-          key.first, steps != nullptr ? steps->review(ticket, key.first, report) : report, now());
-      if (steps != nullptr && report && report->place && answer && !answer->place)
-        run.watch.took({steps->next() - 1, steps->seat()});
+      const Result<SendReport> answer =
+          run.watch.attempted(key.first, steps != nullptr ? steps->review(ticket, report) : report, now());
       run.backlog.answered(ticket, answer);
-      if (steps != nullptr) steps->answered(ticket, answer);
+      if (steps != nullptr) {
+        steps->answered(ticket, answer);
+        seek_index({&run, steps});
+      }
       advance(run, std::move(answering));
     };
-    start_sending(run, std::move(block), now(), answered);
+    connection_.send(run.handle, std::move(block), now(), answered);
   }
 }
 

@@ -4,7 +4,6 @@
 #include "common/protocol/tuning.hpp"
 #include "rank/client/outgoing_part.hpp"
 #include "rank/writer/conversion.hpp"
-#include "rank/writer/seat_board.hpp"
 #include "rank/writer/waiting.hpp"
 #include "rank/writer/writer.hpp"
 
@@ -30,7 +29,7 @@ Result<std::vector<StepPiece>> pieces_of(StepAttempt& attempt, KnownFields& fiel
                   "field '{}' is static: put it into the run's first step alone, not into step {}",
                   array->field->name, attempt.number);
     }
-    attempt.is_pinned |= array->field->is_static;
+    attempt.has_static_field |= array->field->is_static;
     bytes += array->values.size_bytes();
     if (bytes > kMaxCallBytes) {
       return fail(Code::kInvalid,
@@ -60,7 +59,7 @@ Result<SeatPlace> Writer::find_step(Run& run, uint32_t seat, std::optional<int64
   if (!question || question->number != number || now() > question->stale) {
     question = std::make_shared<SeatQuestion>(SeatQuestion{number});
     lock.unlock();
-    connection_.find_step(run.handle, seat, number, options_.open_timeout,
+    connection_.find_step(run.handle, seat, number, std::nullopt, options_.open_timeout,
                           [this, question](Result<SeatPlace> place) {
                             if (!place && place.error().code == Code::kTimeout)
                               place.error().code = Code::kUnavailable;
@@ -87,8 +86,7 @@ Result<SeatPlace> Writer::find_step(Run& run, uint32_t seat, std::optional<int64
 
 Result<Writer::Seated> Writer::take_seat(Run& run, uint32_t seat) {
   Lock lock(mutex_);
-  return find_step(run, seat, std::nullopt, Instant::max(), lock).map([&](const SeatPlace& place) {
-    post_place(key_of_seat(path_.native(), run.declaration.id, seat), place);
+  return find_step(run, seat, std::nullopt, Instant::max(), lock).map([&](const SeatPlace& /*place*/) {
     return Seated{&run, &run.seats.at(seat)};
   });
 }
@@ -97,12 +95,6 @@ Result<uint64_t> Writer::begin_step(Seated seat, int64_t number, const StepLabel
   if (const Result<> checked = check_label(number, label); !checked) return fail(checked.error());
   const Instant deadline = now() + timeout;
   Lock lock(mutex_);
-  const std::optional<SeatPlace> posted =
-      posted_place(key_of_seat(path_.native(), seat.run->declaration.id, seat.steps->seat()));
-  if (posted && number > posted->last && seat.steps->pass_resends(*posted)) {
-    connection_.note_place(seat.run->handle, seat.steps->seat(), *posted);
-    seat.run->watch.note_number(posted->next - 1, posted->last);
-  }
   std::optional<StepIndex> found;
   if (seat.steps->must_look_up(number)) {
     const Result<SeatPlace> place = find_step(*seat.run, seat.steps->seat(), number, deadline, lock);
@@ -180,37 +172,46 @@ Result<> Writer::make_way(Seated seat, const AttemptRef& attempt, const StepPiec
   if (attempt->is_settled()) return fail(attempt->failure);
   return attempt->cutter.check_limits(piece).map([&] {
     if (!attempt->cutter.is_full_for(piece)) return;
-    catch_up(seat, *attempt);
     build_later(seat, seat.steps->cut_part(attempt, gettid()));
   });
 }
 
-void Writer::catch_up(Seated seat, const StepAttempt& attempt) {
-  Run& run = *seat.run;
-  const std::optional<SeatPlace> place =
-      posted_place(key_of_seat(path_.native(), run.declaration.id, seat.steps->seat()));
-  if (!place || !seat.steps->catch_up(*place)) return;
-  connection_.note_place(run.handle, seat.steps->seat(), *place);
-  if (seat.steps->next() > place->next) run.watch.took({seat.steps->next() - 1, seat.steps->seat()});
-  run.watch.note_number(attempt.index, attempt.number);
+void Writer::seek_index(Seated seat) {
+  const std::optional<IndexQuestion> question = seat.steps->take_question();
+  if (!question) return;
+  index_questions_.emplace_back(seat, *question);
+  work_.notify_one();
 }
 
-void Writer::start_sending(const Run& run, OutgoingBlock block, Instant called,
-                           Connection::Done<SendReport> done) {
-  if (run.declaration.writers > 0 && is_ending(block.slot)) {
-    done = [key = key_of_seat(path_.native(), run.declaration.id, block.slot),
-            place = SeatPlace{block.step + 1, number_in(block.digest)},
-            then = std::move(done)](const Result<SendReport>& report) {
-      const bool is_saved = report && report->outcome == Outcome::kSaved && !report->is_elsewhere;
-      if (is_saved && posted_place(key).value_or(SeatPlace()).next < place.next) post_place(key, place);
-      then(report);
-    };
-  }
-  connection_.send(run.handle, std::move(block), called, std::move(done));
+void Writer::ask_for_index(Lock lock) {
+  const Seated seat = index_questions_.front().first;
+  const IndexQuestion question = index_questions_.front().second;
+  index_questions_.pop_front();
+  lock.unlock();
+  const auto answered = [this, seat, question](Result<SeatPlace> place) {
+    Lock answering(mutex_);
+    if (closed_) return;
+    Watch& watch = seat.run->watch;
+    // It holds the step up as a refusal would.
+    if (!place && !place.error().permanent()) {
+      const auto refused =
+          watch.attempted(question.likely, SendReport{Outcome::kBusy, place.error().message}, now());
+      if (!refused) place = fail(refused.error());
+    }
+    for (const AttemptRef& attempt : seat.steps->found(question, place)) {
+      watch.note_number(attempt->index, attempt->number);
+      if (attempt->state == StepAttempt::State::kQueued) watch.took({attempt->index, seat.steps->seat()});
+    }
+    seek_index(seat);
+    advance(*seat.run, std::move(answering));
+  };
+  connection_.find_step(seat.run->handle, seat.steps->seat(), question.number, question.presumed, kAnswerBy,
+                        answered);
 }
 
 void Writer::build_later(Seated seat, PartJob job) {
   parts_.emplace_back(seat, std::move(job));
+  seek_index(seat);
   work_.notify_one();
 }
 
@@ -225,7 +226,6 @@ Result<AttemptRef> Writer::stop_taking(Seated seat, uint64_t serial) {
   if (attempt && !*attempt) return attempt;
   if (closed_) return closed();
   if (!attempt || (*attempt)->state != StepAttempt::State::kOpen) return attempt;
-  if (are_sent_apart((*attempt)->catalog->attributes())) catch_up(seat, **attempt);
   return seat.steps->cut_ending(*attempt).map([&](PartJob job) {
     if (std::optional<PartJob> apart = seat.steps->cut_attributes(job, gettid()))
       build_later(seat, std::move(*apart));
@@ -251,27 +251,34 @@ Result<SendReport> Writer::end_step(Seated seat, uint64_t serial) {
   if (!found) return fail(found.error());
   if (!*found) return SendReport{Outcome::kSaved};
   StepAttempt& attempt = **found;
-  await(lock, called + kCommitBy, [&] { return attempt.ending || attempt.is_settled(); });
-  if (attempt.state == StepAttempt::State::kSaved) return SendReport{Outcome::kSaved};
-  if (attempt.is_settled()) return fail(attempt.failure);
-  if (const Result<> admitted = admit(*seat.run, attempt.index); !admitted) return fail(admitted.error());
-  if (attempt.state == StepAttempt::State::kQueued)
-    return SendReport{Outcome::kInDoubt, seat.run->describe_unsaved()};
-  if (!attempt.ending)
-    return SendReport{attempt.is_resend ? Outcome::kInDoubt : Outcome::kBusy, "it is still being compressed"};
-  ++attempt.doubts;
-  const StepIndex sent_as = attempt.index;
-  const Result<SendReport> answer =
-      seat.steps->review(attempt, sent_as, send_once(*seat.run, *attempt.ending, called, lock));
-  seat.steps->ended(*found, answer);
+  std::optional<Result<SendReport>> answer;
+  while (!answer) {
+    await(lock, called + kCommitBy,
+          [&] { return (attempt.ending && attempt.may_leave()) || attempt.is_settled(); });
+    if (attempt.state == StepAttempt::State::kSaved) return SendReport{Outcome::kSaved};
+    if (attempt.is_settled()) return fail(attempt.failure);
+    if (const Result<> admitted = admit(*seat.run, attempt.index); !admitted) return fail(admitted.error());
+    if (attempt.state == StepAttempt::State::kQueued)
+      return SendReport{Outcome::kInDoubt, seat.run->describe_unsaved()};
+    if (!attempt.ending || !attempt.may_leave()) {
+      return SendReport{
+          attempt.is_resend || attempt.has_missed || attempt.doubts > 0 ? Outcome::kInDoubt : Outcome::kBusy,
+          attempt.ending ? "the pool has yet to say where its writer stands"
+                         : "it is still being compressed"};
+    }
+    seat.steps->begin_ending(attempt);
+    answer = seat.steps->ended(*found, send_once(*seat.run, *attempt.ending, called, lock));
+    seek_index(seat);
+  }
   advance(*seat.run, std::move(lock));
-  return answer;
+  return *answer;
 }
 
 void Writer::abandon_step(Seated seat, uint64_t serial, std::string_view why) {
   Lock lock(mutex_);
   if (closed_) return;
   seat.steps->abandon(serial, why);
+  seek_index(seat);
   std::erase_if(parts_, [](const auto& part) { return part.second.attempt->is_settled(); });
   advance(*seat.run, std::move(lock));
 }
@@ -285,7 +292,7 @@ Result<> Writer::finish(Seated seat, int64_t last_step, Duration timeout) {
     uint64_t mark = 0;
     if (Result<> flushed = flush(*seat.run, deadline - now(), mark); !flushed) return flushed;
     lock.lock();
-    if (seat.steps->is_overtaken() || seat.steps->is_beyond(last_step)) {
+    if (seat.steps->is_beyond(last_step)) {
       const Result<SeatPlace> place = find_step(*seat.run, seat.steps->seat(), std::nullopt, deadline, lock);
       if (!place) return fail(place.error());
     }
@@ -335,6 +342,7 @@ void Writer::build_next_part(Lock lock) {
 
   lock.lock();
   seat.steps->built(job, std::move(part));
+  seek_index(seat);
   const size_t usable = usable_buffer_bytes(*seat.run);
   const size_t room = usable - std::min(usable, held_bytes());
   advance(*seat.run, std::move(lock));
