@@ -21,6 +21,7 @@ The first argument takes a process that has heard nothing. But it has opened the
 A ledger that has lost its quorum gives none. To fail `open` then was tried, and kept jobs from buffering through a repair. So a named run is opened after 3 s all the same, and until the answer comes any block may have a vote.
 Such a block is never BUSY. It is sent as any other, since that repairs lost copies. If it finds no room, the rank reads its vote and has a copy looked for, and answers SAVED or a conflict.
 Failing that it is IN_DOUBT, as is the ending of a whole step, whose parts may be lost. Other blocks are still BUSY.
+A finished run has no ledger to ask, and a tester got BUSY for its published blocks from a silent pool. No block of such a run is BUSY now (`test_nor_that_a_block_of_a_finished_run_is`).
 
 `open` takes no further message. The set is empty as a job starts, and has at most the 524,288 blocks that may be open. `test_nor_that_a_saved_block_of_an_unpublished_step_is` shows it.
 

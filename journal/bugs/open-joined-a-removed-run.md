@@ -12,6 +12,8 @@ At first `open` also waited while the store was down. That broke the promise tha
 The answer now says that the store has not shown the run. The rank goes on if the run's name has its key, or the roster has it from a peer. Otherwise it waits for the store.
 A plain process waits even for a run that it has opened itself: a notebook removes a run and writes it again in one process. `test_a_job_does_not_join_a_removed_run_while_the_store_is_down` and the test before it show both sides.
 
+At first each new try gave the store the same 4 s, so a store that was only slower than that kept a new job out for good. A rank that the roster does not know now says so as it asks again, and the look gets 60 s (`test_a_new_job_opens_a_named_run_though_the_store_is_slow`).
+
 **Test.** In `tests/cli/test_reused_names.py`, `test_every_job_of_a_removed_name_gets_a_new_run` and `test_a_slow_store_is_not_taken_to_have_the_run`.
 
 **Cost.** A look at the store for each open, and 4 s while the store hangs.

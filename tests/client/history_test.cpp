@@ -32,6 +32,12 @@ TEST_F(RankHistory, ABlockThatWasNeverCommittedIsBusy) {
   EXPECT_EQ(answer(first).value().reason, "silence");
 }
 
+TEST_F(RankHistory, NoBlockOfAStepThatWasWrittenBeforeItOpenedTheRunIsBusy) {
+  history.note_written_before(4);
+  EXPECT_EQ(answer(first).value().outcome, Outcome::kInDoubt);
+  EXPECT_EQ(answer(block_with("first", 4)).value().outcome, Outcome::kBusy);
+}
+
 TEST_F(RankHistory, AfterACommitNoValuesOfTheBlockAreBusy) {
   commit(first);
   for (const OutgoingBlock& block : {first, other}) {

@@ -9,7 +9,7 @@ import tidepool
 from faults.conftest import make_drill, make_site  # noqa: F401
 from open_bugs.expecting import expect, open_bug
 from support.sized_runs import KIB, Noise
-from support.writing import paused, published
+from support.writing import paused, published, save
 
 
 def test_a_restart_at_the_quota_is_not_told_that_a_published_block_is_busy(make_site, connect):  # noqa: F811
@@ -36,6 +36,19 @@ def test_nor_that_a_saved_block_of_an_unpublished_step_is(make_site, connect):  
     assert restart.sim.send(1, "f", 1, (len(other),), other) is tidepool.Outcome.BUSY
     with pytest.raises(tidepool.Conflict):
         restart.sim.send(1, "f", 0, (0,), other)
+
+
+def test_nor_that_a_block_of_a_finished_run_is(make_pool, connect):
+    pool = make_pool(3)
+    fields = {"u": tidepool.Field((1,), "int8", 1)}
+    block = 0, "u", 0, (0,), np.ones(1, "int8")
+    first = connect(pool.file).open("jet", fields=fields)
+    first.put(*block)
+    first.finish(0)
+    restart = connect(pool.file).open("jet", fields=fields)
+    with paused(pool):
+        assert restart.send(*block) is tidepool.Outcome.IN_DOUBT
+    save(restart, *block)
 
 
 @open_bug("a silent pool says nothing of it")

@@ -2,11 +2,13 @@
 
 import contextlib
 import shutil
+import time
 
 import pytest
 
+from support.bucket import serve_bucket
 from support.writing import published
-from writer.ranks import assert_told, run, slow_rank, store_away, under_srun, with_one_seed
+from writer.ranks import assert_quiet, assert_told, run, slow_rank, store_away, under_srun, with_one_seed
 
 
 @pytest.mark.parametrize("name", [None, "r"], ids=["default", "named"])
@@ -36,3 +38,14 @@ def test_a_job_does_not_join_a_removed_run_while_the_store_is_down(make_pool, fi
     with store_away(pool):
         shutil.rmtree(pool.store.with_name("away") / "jet" / "r")
         assert_told(run(pool, "jet", text.format(5), **second), "Unavailable.*the store is down")
+
+
+def test_a_new_job_opens_a_named_run_though_the_store_is_slow(make_pool, monkeypatch):
+    """Each look at the store takes longer than the 4 s for which a late rank is kept waiting."""
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", bucket.location)
+        text = "start(run='r', open_timeout=60); put([{}]); sim.flush(); os._exit(0)"
+        assert_quiet(run(pool, "jet", text.format(0)))
+        bucket.refusal_of_read = lambda key: time.sleep(4.5) if key.endswith("/declaration") else None
+        assert_quiet(run(pool, "jet", text.format(1)))
+        pool.kill()

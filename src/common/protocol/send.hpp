@@ -68,7 +68,8 @@ struct Open {
   Declaration declaration;
   int64_t view = 0;            // The version that the sender has, unless that leads nowhere.
   bool is_view_fresh = false;  // It has only just come, so even a newer one can wait.
-  MSGPACK_DEFINE(declaration, view, is_view_fresh)
+  bool awaits_store = false;   // An unproved run is of no use to the sender, so a slow store gets its time.
+  MSGPACK_DEFINE(declaration, view, is_view_fresh, awaits_store)
 };
 
 // All but the values of a block that has yet to be compressed.

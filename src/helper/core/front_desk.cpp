@@ -84,7 +84,7 @@ Task<> FrontDesk::answer_open(Open request, Caller caller) {
   }
   const Heartbeat heartbeat(node_.loop, caller, kMostLate);
   bool is_unproved = false;
-  const Result<RunRef> run = co_await opener_.open(*normalized, caller, is_unproved);
+  const Result<RunRef> run = co_await opener_.open(*normalized, request.awaits_store, caller, is_unproved);
   if (!run && run.error().code == Code::kClosed) {
     // A rank may come back to a run that a quicker one has finished.
     constexpr Duration kStorePatience = 3s;

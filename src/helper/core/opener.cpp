@@ -91,7 +91,7 @@ Task<Result<>> Opener::prove(ArrangeRun& request, Instant& deadline) {
     // and no new job whose name's run has been removed.
     const bool is_live = !known->ledger.parked() && !known->closed() && request.removed.empty();
     const std::optional<Result<RunMarks>> found =
-        co_await looking.within(is_live ? kStoreIsDownAfter : kLongestEntry);
+        co_await looking.within(is_live && !request.awaits_store ? kStoreIsDownAfter : kLongestEntry);
     if (is_live && (!found || !*found)) {
       request.stored = id.uid;
       request.is_unproved = true;
@@ -125,9 +125,11 @@ Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) con
   return takes_votes || (*run)->closed() || late ? Verdict(run) : std::nullopt;
 }
 
-Task<Result<RunRef>> Opener::open(Declaration declaration, Caller caller, bool& is_unproved) {
+Task<Result<RunRef>> Opener::open(Declaration declaration, bool awaits_store, Caller caller,
+                                  bool& is_unproved) {
   const RunId id = declaration.id;
   ArrangeRun request{id, std::move(declaration), caller.principal().user};
+  request.awaits_store = awaits_store;
   request.wish = Askers::wish_for(*request.declaration, request.user);
   const std::shared_ptr<void> place = senders_.add(request.wish, caller);
   if (id.uid != RunUid::kUnknown) request.declaration.reset();

@@ -33,8 +33,9 @@ struct ArrangeRun {
   std::set<RunUid> removed;
   uint32_t ahead = 0;  // Helpers that were asked before this one, and may still be at work.
   Askers::Wish wish = 0;
-  bool is_unproved = false;  // `stored` is only a live run, as in Opened.
-  MSGPACK_DEFINE(run, declaration, user, stored, removed, ahead, wish, is_unproved)
+  bool is_unproved = false;   // `stored` is only a live run, as in Opened.
+  bool awaits_store = false;  // As in Open.
+  MSGPACK_DEFINE(run, declaration, user, stored, removed, ahead, wish, is_unproved, awaits_store)
 };
 
 class Opener final : public RunWaker {
@@ -42,7 +43,7 @@ class Opener final : public RunWaker {
   Opener(Node& node, Members& members, Keeper& keeper, RunLooks& looks, UserMeter& users);
 
   // The run, once it takes blocks. If its ledger is still parked after a few seconds, the run as it is.
-  Task<Result<RunRef>> open(Declaration declaration, Caller caller, bool& is_unproved);
+  Task<Result<RunRef>> open(Declaration declaration, bool awaits_store, Caller caller, bool& is_unproved);
   void wake(const RunId& run) override;
   [[nodiscard]] Error refusal(const RunId& run, const Error& unknown) const override {
     return removed_.refusal(run, unknown, node_.loop.now());

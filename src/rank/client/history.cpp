@@ -36,7 +36,8 @@ StepLabel History::label_for(const OutgoingBlock& block) const {
 }
 
 bool History::may_refuse(const OutgoingBlock& block) const {
-  return block.step >= published_ && !committed_.contains(block.key()) && !is_inherited(block);
+  return block.step >= std::max(published_, written_before_) && !committed_.contains(block.key()) &&
+         !is_inherited(block);
 }
 
 bool History::is_inherited(const OutgoingBlock& block) const {

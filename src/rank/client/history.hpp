@@ -16,6 +16,8 @@ class History {
   // What other processes had sent when this one opened the run. Between the two calls that may be any block.
   void await_votes() { awaits_votes_ = true; }
   void note_votes(const Declaration& declaration, const BlockSet& voted);
+  // No vote speaks for the steps before this one, since they were published or their run had ended.
+  void note_written_before(StepIndex step) { written_before_ = std::max(written_before_, step); }
   // True if it has no block to forget.
   [[nodiscard]] bool is_blank() const { return committed_.empty(); }
 
@@ -51,6 +53,7 @@ class History {
   const Declaration* declaration_ = nullptr;  // Set with the next.
   BlockSet voted_;
   bool awaits_votes_ = false;
+  StepIndex written_before_ = 0;
   std::map<BlockKey, Heard> committed_;
 };
 

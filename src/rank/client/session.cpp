@@ -68,8 +68,8 @@ class Session::State {
   }
 
   // The declaration takes effect only once the pool has accepted it.
-  Task<Result<RunHandle>> open(Declaration declaration, Duration timeout) {
-    const Join request{declaration};
+  Task<Result<RunHandle>> open(Declaration declaration, Duration timeout, bool awaits_store) {
+    const Join request{.declaration = declaration, .awaits_store = awaits_store};
     const Result<Joined> joined = co_await until_answered(request, timeout);
     if (!joined) co_return fail(joined.error());
     declaration.id.uid = joined->uid;
@@ -78,6 +78,7 @@ class Session::State {
     const auto handle = static_cast<RunHandle>(known - runs_.begin());
     if (known == runs_.end()) runs_.push_back({declaration});
     runs_[handle].joined = *joined;
+    if (joined->is_finished) runs_[handle].history.note_written_before(kMaxSteps);
     recent_.note_use(declaration.id);
     line_.attach(declaration);
     co_return handle;
@@ -124,8 +125,10 @@ class Session::State {
       if (run.declaration.id != id || !(has_votes || run.history.is_blank())) continue;
       const RunProgress progress = deserialize<RunProgress>(bytes_of(reply)).value_or(RunProgress());
       if (run.history.is_blank()) run.history.note_published(progress.published);
-      if (has_votes && progress.state != RunProgress::State::kAsleep)
-        run.history.note_votes(run.declaration, progress.voted);
+      if (!has_votes || progress.state == RunProgress::State::kAsleep) continue;
+      run.history.note_votes(run.declaration, progress.voted);
+      run.history.note_written_before(progress.state == RunProgress::State::kOpen ? progress.published
+                                                                                  : kMaxSteps);
     }
   }
 
@@ -417,8 +420,9 @@ Session::Session(Loop& loop, Network& network, SessionConfig config)
 
 Session::~Session() = default;
 
-void Session::open(Declaration declaration, Duration timeout, std::function<void(Result<RunHandle>)> done) {
-  state_->start(state_->open(std::move(declaration), timeout), std::move(done));
+void Session::open(Declaration declaration, Duration timeout, std::function<void(Result<RunHandle>)> done,
+                   bool awaits_store) {
+  state_->start(state_->open(std::move(declaration), timeout, awaits_store), std::move(done));
 }
 
 RunUid Session::uid_of(RunHandle run) const { return state_->uid_of(run); }

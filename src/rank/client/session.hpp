@@ -42,7 +42,9 @@ class Session {
   ~Session();
 
   // Declares the run or joins it, retrying until `timeout`. The declaration must be normalized.
-  void open(Declaration declaration, Duration timeout, std::function<void(Result<RunHandle>)> done);
+  // `awaits_store` is as in Open.
+  void open(Declaration declaration, Duration timeout, std::function<void(Result<RunHandle>)> done,
+            bool awaits_store = false);
   // Requests that go through ask() name the run with it. A later run of that name gets another handle.
   [[nodiscard]] RunUid uid_of(RunHandle run) const;
   // True if it was when it was last opened.

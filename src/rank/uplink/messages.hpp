@@ -38,7 +38,8 @@ struct Join {
   using Reply = Joined;
   Declaration declaration;
   uint32_t timeout_ms = 0;
-  MSGPACK_DEFINE(declaration, timeout_ms)
+  bool awaits_store = false;  // As in Open.
+  MSGPACK_DEFINE(declaration, timeout_ms, awaits_store)
 };
 
 // In a crowd, a rank asks before it compresses a block. Submit or Withdraw ends its turn.

@@ -2,11 +2,12 @@
 
 namespace tp {
 
-Task<Result<Joined>> Opens::open(std::shared_ptr<const Declaration> declaration, Duration timeout) {
+Task<Result<Joined>> Opens::open(std::shared_ptr<const Declaration> declaration, Duration timeout,
+                                 bool awaits_store) {
   const Instant deadline = loop_.now() + timeout;
   std::string cause = "no answer";
   while (loop_.now() < deadline) {
-    const Inbox<Result<Joined>> shared = share_call(*declaration, deadline - loop_.now());
+    const Inbox<Result<Joined>> shared = share_call(*declaration, deadline - loop_.now(), awaits_store);
     const std::optional<Result<Joined>> outcome = co_await shared.until(deadline + kQueueSlack);
     if (outcome && (*outcome || outcome->error().permanent())) co_return *outcome;
     if (outcome) cause = outcome->error().message;
@@ -15,17 +16,17 @@ Task<Result<Joined>> Opens::open(std::shared_ptr<const Declaration> declaration,
                  to_string(declaration->id), to_seconds(timeout), cause);
 }
 
-Inbox<Result<Joined>> Opens::share_call(const Declaration& declaration, Duration timeout) {
+Inbox<Result<Joined>> Opens::share_call(const Declaration& declaration, Duration timeout, bool awaits_store) {
   const Inbox<Result<Joined>> outcome(loop_);
-  const auto [waiting, is_new] = waiting_.try_emplace(serialize(declaration));
+  const auto [waiting, is_new] = waiting_.try_emplace({serialize(declaration), awaits_store});
   waiting->second.push_back(outcome);
-  if (is_new) scope_.spawn(call(declaration, timeout));
+  if (is_new) scope_.spawn(call(declaration, timeout, awaits_store));
   return outcome;
 }
 
-Task<> Opens::call(Declaration declaration, Duration timeout) {
+Task<> Opens::call(Declaration declaration, Duration timeout, bool awaits_store) {
   const int64_t view = calls_.usable_view();
-  const Open request{declaration, view, view != 0 && calls_.is_view_fresh()};
+  const Open request{declaration, view, view != 0 && calls_.is_view_fresh(), awaits_store};
   const Question question{.run = {declaration.id, declaration.slot_count()},
                           .type = Open::kType,
                           .request = serialize(request),
@@ -37,7 +38,7 @@ Task<> Opens::call(Declaration declaration, Duration timeout) {
             calls_.adopt(std::move(opened.view));
             return Joined{opened.uid, opened.is_finished, opened.is_unproved};
           });
-  const auto waiting = waiting_.extract(serialize(declaration));
+  const auto waiting = waiting_.extract({serialize(declaration), awaits_store});
   for (const Inbox<Result<Joined>>& inbox : waiting.mapped()) inbox.push(outcome);
 }
 

@@ -11,17 +11,19 @@ class Opens {
   Opens(Loop& loop, PoolCalls& calls) : loop_(loop), calls_(calls) {}
 
   // Retries until the timeout, unless the pool refuses the run for good.
-  Task<Result<Joined>> open(std::shared_ptr<const Declaration> declaration, Duration timeout);
+  Task<Result<Joined>> open(std::shared_ptr<const Declaration> declaration, Duration timeout,
+                            bool awaits_store);
   // For a run that a helper no longer knows. Nobody waits for it.
-  void reopen(const Declaration& declaration) { share_call(declaration, kMemory); }
+  void reopen(const Declaration& declaration) { share_call(declaration, kMemory, false); }
 
  private:
-  Inbox<Result<Joined>> share_call(const Declaration& declaration, Duration timeout);
-  Task<> call(Declaration declaration, Duration timeout);
+  Inbox<Result<Joined>> share_call(const Declaration& declaration, Duration timeout, bool awaits_store);
+  Task<> call(Declaration declaration, Duration timeout, bool awaits_store);
 
   Loop& loop_;
   PoolCalls& calls_;
-  std::map<std::string, std::vector<Inbox<Result<Joined>>>> waiting_;  // By declaration.
+  // By declaration, and by whether they await the store.
+  std::map<std::pair<std::string, bool>, std::vector<Inbox<Result<Joined>>>> waiting_;
   Scope scope_;
 };
 

@@ -284,7 +284,7 @@ Task<Result<Joined>> Uplink::join(Join request, LinkId /*link*/) {
   Result<Declaration> declaration = normalize(std::move(request.declaration));
   if (!declaration) co_return fail(declaration.error());
   DeclarationRef run = std::make_shared<const Declaration>(std::move(*declaration));
-  co_return co_await opens_.open(std::move(run), request.timeout_ms * 1ms);
+  co_return co_await opens_.open(std::move(run), request.timeout_ms * 1ms, request.awaits_store);
 }
 
 Task<Result<std::string>> Uplink::forward(Forward request, LinkId /*link*/) {

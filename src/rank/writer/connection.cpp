@@ -18,16 +18,18 @@ Connection::Connection(const std::filesystem::path& path, const PoolFile& pool, 
                         workers_.get(), [this](bool lacks) { lacks_cores_ = lacks; }})),
       thread_(start_background_thread("tidepool-net", [this] { serve(); })) {}
 
-void Connection::open(Declaration declaration, Duration timeout, Done<OpenRun> done) {
+void Connection::open(Declaration declaration, Duration timeout, bool awaits_store, Done<OpenRun> done) {
   call<OpenRun>(
-      [this, declaration = std::move(declaration), timeout](auto answer) mutable {
-        session_->open(std::move(declaration), timeout,
-                       [this, answer](const Result<Session::RunHandle>& opened) {
-                         answer(opened.map([this](Session::RunHandle run) {
-                           return OpenRun{run, session_->uid_of(run), session_->is_finished(run),
-                                          session_->is_unproved(run)};
-                         }));
-                       });
+      [this, declaration = std::move(declaration), timeout, awaits_store](auto answer) mutable {
+        session_->open(
+            std::move(declaration), timeout,
+            [this, answer](const Result<Session::RunHandle>& opened) {
+              answer(opened.map([this](Session::RunHandle run) {
+                return OpenRun{run, session_->uid_of(run), session_->is_finished(run),
+                               session_->is_unproved(run)};
+              }));
+            },
+            awaits_store);
       },
       std::move(done));
 }

@@ -30,7 +30,7 @@ class Connection {
 
   // As in Session, but `done` is always called, once: on the loop's thread, or with kClosed on the caller's
   // if the connection has stopped.
-  void open(Declaration declaration, Duration timeout, Done<OpenRun> done);
+  void open(Declaration declaration, Duration timeout, bool awaits_store, Done<OpenRun> done);
   void send(Session::RunHandle run, OutgoingBlock block, Instant called, Done<SendReport> done);
   void find_step(Session::RunHandle run, uint32_t seat, std::optional<int64_t> number,
                  std::optional<SeatPlace> presumed, Duration timeout, Done<SeatPlace> done);

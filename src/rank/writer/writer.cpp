@@ -55,13 +55,15 @@ Writer::Writer(const std::filesystem::path& path, const PoolFile& pool, const Wr
 // While the store is down, a name may lead to a run that has been removed, and that an earlier job has left.
 Result<Connection::OpenRun> Writer::open_in_pool(const Declaration& declaration, const Launch& launch,
                                                  Instant deadline) {
-  for (bool awaits_store = false;; awaits_store = true) {
+  Result<bool> has_peer = fail(Code::kUnavailable, "the ledger has not been asked");
+  for (bool is_retry = false;; is_retry = true) {
+    const bool awaits_store = !has_peer.value_or(true);
     Result<Connection::OpenRun> opened = wait_for_answer<Connection::OpenRun>(
-        [&](auto done) { connection_.open(declaration, deadline - now(), done); });
-    if (!opened && (!awaits_store || opened.error().permanent())) return opened;
-    if (opened &&
-        (!opened->is_unproved || launch.has_own_run || has_peer_in(declaration, opened->uid, launch)))
-      return opened;
+        [&](auto done) { connection_.open(declaration, deadline - now(), awaits_store, done); });
+    if (!opened && (!is_retry || opened.error().permanent())) return opened;
+    if (opened && (!opened->is_unproved || launch.has_own_run)) return opened;
+    if (opened) has_peer = has_peer_in(declaration, opened->uid, launch);
+    if (has_peer.value_or(false)) return opened;
     if (now() + kLookUpPeriod >= deadline) {
       return fail(Code::kUnavailable,
                   "cannot open {}: the store is down, and only it can say whether the run that "
@@ -72,13 +74,13 @@ Result<Connection::OpenRun> Writer::open_in_pool(const Declaration& declaration,
   }
 }
 
-bool Writer::has_peer_in(Declaration run, RunUid uid, const Launch& launch) {
+Result<bool> Writer::has_peer_in(Declaration run, RunUid uid, const Launch& launch) {
   if (!launch.has_peers) return false;
   run.id.uid = uid;
   const CheckRun question{.run = run.id, .visit = {.leaving = true, .launch = launch.key}};
   const Result<RunProgress> progress =
       wait_for_answer<RunProgress>([&](auto done) { connection_.ask(run, question, kAskTime, done); });
-  return progress && progress->roll.launches.contains(launch.key);
+  return progress.map([&](const RunProgress& heard) { return heard.roll.launches.contains(launch.key); });
 }
 
 Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
@@ -179,15 +181,16 @@ Result<RunProgress> Writer::progress_of(const Declaration& run) {
 }
 
 void Writer::reopen(Run& run) {
-  connection_.open(run.declaration, 2 * kAskTime, [this, &run](const Result<Connection::OpenRun>& opened) {
-    Lock lock(mutex_);
-    if (closed_) return;
-    const auto check_awake = [&](const Connection::OpenRun& same) {
-      return same.is_finished ? fail(closed_error(run.declaration.id)) : Result<>();
-    };
-    run.watch.reopened(opened.and_then(check_awake), now());
-    attend(run, std::move(lock));
-  });
+  connection_.open(run.declaration, 2 * kAskTime, false,
+                   [this, &run](const Result<Connection::OpenRun>& opened) {
+                     Lock lock(mutex_);
+                     if (closed_) return;
+                     const auto check_awake = [&](const Connection::OpenRun& same) {
+                       return same.is_finished ? fail(closed_error(run.declaration.id)) : Result<>();
+                     };
+                     run.watch.reopened(opened.and_then(check_awake), now());
+                     attend(run, std::move(lock));
+                   });
 }
 
 void Writer::attend(Run& run, Lock lock) {

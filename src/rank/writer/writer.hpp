@@ -140,7 +140,7 @@ class Writer {
 
   Result<Connection::OpenRun> open_in_pool(const Declaration& declaration, const Launch& launch,
                                            Instant deadline);
-  bool has_peer_in(Declaration run, RunUid uid, const Launch& launch);
+  Result<bool> has_peer_in(Declaration run, RunUid uid, const Launch& launch);
   Result<OutgoingBlock> prepare(const Run& run, const Placement& placement, Slab slab, bool is_sent_next);
   // False if the buffer is full of puts that may be waiting for this very block, and it `may_pass` them.
   Result<bool> reserve(Run& run, StepIndex step, size_t bytes, Duration timeout, bool may_pass);
