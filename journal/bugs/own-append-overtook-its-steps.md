@@ -6,7 +6,7 @@
 
 **Cause.** An append waited for the unpublished steps of other programs, but not for its own, so the timeline had a gap for a while.
 
-**Fix.** It waits for those too.
+**Fix.** It waits for those too. `Close` has since come to [wait for the close](finish-returned-before-the-close.md), so the program now waits there.
 
 **Test.** `test_appending_waits_for_the_program_s_own_steps_too`.
 

@@ -1,7 +1,5 @@
 """Files that are opened again and again: by other programs, other ranks, and readers."""
 
-import glob
-import os
 import random
 from concurrent.futures import ThreadPoolExecutor
 
@@ -168,10 +166,11 @@ with adios2.Stream(io, "f", "r") as file:
 
 
 def test_appending_waits_for_the_program_s_own_steps_too(site):
+    """A file is in the way of its second step, for longer than an append would wait."""
     planned = RunPattern(site.pool.store, "own")
     site.use_pool(Run="r", OpenTimeoutSecs=5)
     done = site.python(WRITE + f"""
-import glob, pathlib
+import glob, pathlib, subprocess
 with adios2.Stream(io, "own.bp", "w") as file:
     for _ in file.steps(2):
         [folder] = glob.glob("{planned.folder}/")
@@ -179,10 +178,12 @@ with adios2.Stream(io, "own.bp", "w") as file:
         blocker.parent.mkdir(exist_ok=True)
         blocker.touch()
         file.write("n", np.array(0))
-write("own.bp", "a", 2)""", check=False)
-    [blocker] = glob.glob(str(planned.step(1)))
-    os.unlink(blocker)
-    assert "has yet to publish" in done.stderr
+    mender = subprocess.Popen(["sh", "-c", 'sleep 13; rm "$0"', blocker])
+assert not blocker.is_file(), "Close has returned before its step was published"
+write("own.bp", "a", 2)
+mender.wait()""")
+    assert "Still waiting" in done.stderr
+    assert values_in(site, "own", 2) == [0, 0, 2]
 
 
 def test_closing_outlasts_an_outage(site, make_pool):

@@ -22,6 +22,7 @@ from support.processes import kill_and_wait, wait_until
 from support.sized_runs import KIB, Noise, steps_of, write_step
 from support.small_run import assert_published, open_run, save
 from support.writing import published
+from writer.ranks import under_srun
 
 TIME_OPEN = """
 import os, sys, time, tidepool
@@ -185,7 +186,11 @@ def test_a_run_that_returns_without_what_was_put_aside_keeps_no_helper(pool, tmp
 
 
 @pytest.mark.parametrize("since_its_last_step", ["moved", "parked"])
-def test_a_live_run_of_whole_steps_opens_without_the_store(make_site, connect, since_its_last_step):
+def test_a_live_run_of_whole_steps_opens_without_the_store(make_site, connect, monkeypatch,
+                                                           since_its_last_step):
+    """For the launch that has opened it, which the ledger's new members must therefore know."""
+    for name, value in under_srun(0, 2).items():
+        monkeypatch.setenv(name, str(value))
     site = make_site(6 if since_its_last_step == "moved" else 3)  # So that some of the eight seeds stay.
     write_step(connect(site.file).open("jet", writer=0, writers=1), 0)
     published(site, "jet", 0)
