@@ -31,3 +31,6 @@ A rival that saves the block after this process has opened the run. Let the pool
 to tell it of each save first would make a rival's SAVED wait for a process that may be paused. So it answers the same, within 2 s. IN_DOUBT in both would leave every send in an outage neither acknowledged nor refused.
 
 BUSY is safe there. A retry is SAVED if its values are the rival's, and a conflict if not. `test_nor_that_a_block_is_which_a_rival_has_saved_since` is expected to fail.
+
+Two ways round were weighed against this argument. IN_DOUBT only where the roster shows another writer fails, since the rival may open the run after this process last heard of the roster.
+A lease on each block, which a rival must wait out, makes the rival's SAVED wait for a paused process, or rests on clocks.
