@@ -41,6 +41,7 @@ void Placer::ask_a_witness(Job& job) {
   std::ranges::transform(job.taken(), std::back_inserter(asked), &ViewEntry::address);
   const Address witness = routes_.for_call(job.piece.run, 0, asked, now);
   job.has_asked_a_witness = true;
+  if (job.trouble.empty() && !asked.empty()) job.trouble = fmt::format("{}: it is late", asked.front());
   if (witness.empty()) return;
   rpc_.call(peers_.link(witness), Ping{}, {kMostLate}, [this, now](const Result<NoReply>& /*answer*/) {
     if (loop_.now() - now < kLeastLate) heard_ = loop_.now();
