@@ -207,8 +207,7 @@ void Fabric::deliver(LinkId to, Packet packet) {
   if (packet.kind == Packet::Kind::kOpen) return;
   const bool is_accepted = (to & 1U) != 0;
   const bool waits = is_accepted && scheduler_.now() >= end(to).expedited_until;
-  (owner->process_.*
-   (waits ? &Process::defer : &Process::post))([this, to, owner, packet = std::move(packet)]() mutable {
+  auto hand_over = [this, to, owner, packet = std::move(packet)]() mutable {
     if (!end(to).open || owner->handler_ == nullptr) return;
     if (packet.kind == Packet::Kind::kClose) {
       end(to).open = false;
@@ -218,7 +217,9 @@ void Fabric::deliver(LinkId to, Packet packet) {
     if (frame.kind == static_cast<uint8_t>(FrameKind::kRequest) && frame.call != 0 && !is_local(to))
       end(to).requests[frame.call] = {frame.kind, frame.type, frame.call, frame.head, {}};
     owner->handler_->on_frame(to, end(far_end(to)).owner->principal_, std::move(packet.frame));
-  });
+  };
+  if (waits) return owner->process_.defer(std::move(hand_over));
+  owner->process_.post(std::move(hand_over));
 }
 
 void Endpoint::close_all() {
