@@ -10,8 +10,12 @@ std::string suffix_of(RunUid uid) { return fmt::format("~{:016x}", static_cast<u
 }  // namespace
 
 void RunUid::msgpack_unpack(const msgpack::object& object) {
-  *this = object.type == msgpack::type::ARRAY ? RunUid(object.as<std::array<uint64_t, 1>>().front())
-                                              : of_earlier_release(object.as<uint64_t>());
+  if (object.type != msgpack::type::ARRAY) {
+    *this = of_earlier_release(object.as<uint64_t>());
+    return;
+  }
+  std::array<uint64_t, 1> number{};  // An empty array leaves it as it is.
+  *this = RunUid(object.convert(number).front());
 }
 
 RunId with_uid_in_name(RunId id) {
