@@ -131,6 +131,11 @@ def test_a_user_at_the_quota_needs_attention(make_pool):
 
 
 def test_the_page_names_the_windows_of_a_run_whose_steps_are_gone(simulation):
-    simulation.write(range(2), lambda step: step.put("u", np.ones(4), mean_over=2, drop_snapshots=True))
+    with tidepool.connect(simulation.pool.file) as connection:  # No wait for a step: the pool drops them.
+        sim = connection.open(simulation.name, "r", writer=0, writers=1)
+        for number in range(2):
+            with sim.step(number) as step:
+                step.put("u", np.ones(4), mean_over=2, drop_snapshots=True)
+        sim.finish(1)
     with page_of(simulation.pool) as page:
         await_text(page, "#step", f"windows are in {simulation.name}.over2")
