@@ -62,7 +62,7 @@ bool Fabric::is_stuck(LinkId link, Duration time) {
 }
 
 void Fabric::send(LinkId link, Frame frame) {
-  if (!end(link).open) return;
+  if (!end(link).open || scheduler_.stopped()) return;  // Then its peer may have been destroyed.
   const auto request = end(link).requests.find(frame.call);
   const bool answers =
       frame.kind != static_cast<uint8_t>(FrameKind::kRequest) && request != end(link).requests.end();
