@@ -53,6 +53,10 @@ Result<> ForwardingStore::sync(const std::string& folder) {
   return target().and_then([&](Store* store) { return store->sync(folder); });
 }
 
+Result<bool> ForwardingStore::confirm(const std::string& key) {
+  return target().and_then([&](Store* store) { return store->confirm(key); });
+}
+
 Result<> ForwardingStore::check_copy(const RunId& run) {
   return target().and_then([&](Store* store) { return store->check_copy(run); });
 }

@@ -20,6 +20,7 @@ class ForwardingStore : public Store {
   Result<std::vector<StoreEntry>> list(const std::string& folder) override;
   Result<> remove(const std::string& key) override;
   Result<> sync(const std::string& folder) override;
+  Result<bool> confirm(const std::string& key) override;
   Result<> check_copy(const RunId& run) override;
   std::vector<Store*> parts() override;
   Result<StoreRoot*> root() override;

@@ -78,6 +78,10 @@ class Store {
   virtual Result<> remove(const std::string& key) = 0;
   // Makes durable every file that list() or read() has shown in this folder, even if its writer has died.
   virtual Result<> sync(const std::string& folder) = 0;
+  // For a pack or a manifest that read() has shown, and for which its writer has not vouched to the caller.
+  // True if it is known to be durable in this very store. If not, nothing may rest on it: only a write of the
+  // caller's own, under a new name, makes a pack's bytes safe.
+  virtual Result<bool> confirm(const std::string& /*key*/) { return true; }
 
   // Copies of a run share its uid. A store whose user is at work on one of them fails with removed_error() if
   // another is in its place.
