@@ -42,7 +42,7 @@ class AskingHolders : public ::testing::Test {
     for (const Slot slot : request.slots) records.push_back(writer.record(request.step.step, slot, 1));
     writer.pack(fmt::format("{}.pack", written), records);
     written += records.size();
-    caller.reply(NoReply{});
+    caller.reply(Flush::Reply());
   }
 
   Task<> collect(StepIndex step) {

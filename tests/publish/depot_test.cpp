@@ -51,7 +51,7 @@ class Holding : public ::testing::Test {
   void flush(Need need = Need::kAwaited) {
     second.node.rpc.call(second.node.peers.link(first.node.self.address),
                          Flush{step, {}, first.node.self.id, need}, {},
-                         [](const Result<NoReply>& answer) { EXPECT_TRUE(answer); });
+                         [](const Result<Flush::Reply>& answer) { EXPECT_TRUE(answer); });
     world.scheduler.run_for(1s);
   }
 
@@ -221,7 +221,7 @@ TEST_F(Holding, ARunThatAsksForManyStepsDoesNotKeepAnotherWaiting) {
   for (const Record& record : records) {
     second.node.rpc.call(second.node.peers.link(first.node.self.address),
                          Flush{{record.run, record.header.step}, {0}, first.node.self.id, Need::kAwaited}, {},
-                         [&](const Result<NoReply>& /*answer*/) { answered.push_back(record.run); });
+                         [&](const Result<Flush::Reply>& /*answer*/) { answered.push_back(record.run); });
   }
   world.scheduler.run_for(5s);
   ASSERT_EQ(answered.size(), kSteps + 1);
@@ -295,7 +295,7 @@ TEST_F(Holding, ALatePackIsRemovedThoughItsWriteFailedAndAnotherHolderHasStoredI
   ASSERT_TRUE(world.files.put(layout::deletion(step.run, step.step, step.step + 1), {}));
   ASSERT_TRUE(world.files.put(layout::manifest(step.run, step.step), {}));
   second.node.rpc.call(second.node.peers.link(late.node.self.address), Flush{step, {}, late.node.self.id}, {},
-                       [](const Result<NoReply>& /*answer*/) {});
+                       [](const Result<Flush::Reply>& /*answer*/) {});
   const auto is_pack = [](const StoreEntry& file) { return file.name.ends_with(layout::kPackSuffix); };
   while (std::ranges::none_of(world.files.list(layout::step_folder(step.run, step.step)).value(), is_pack))
     world.scheduler.run_for(50us);
@@ -336,7 +336,7 @@ TEST_F(Holding, ASecondHolderThatFindsTheStoreFullDoesNotTakeItForDown) {
   stage(0, 1);
   first.node.rpc.call(first.node.peers.link(second.node.self.address),
                       Flush{step, {0}, second.node.self.id, Need::kAwaited}, {},
-                      [](const Result<NoReply>& answer) { EXPECT_FALSE(answer); });
+                      [](const Result<Flush::Reply>& answer) { EXPECT_FALSE(answer); });
   world.scheduler.run_for(1s);
   EXPECT_FALSE(second.depot.store_is_down());
 }

@@ -115,7 +115,7 @@ class HolderPool {
   void flush(size_t number, std::vector<Slot> slots = {}) {
     Node& node = holders[number].node;
     node.rpc.call(node.peers.link(node.self.address), Flush{step, std::move(slots), node.self.id}, {},
-                  [](const Result<NoReply>& /*answer*/) {});
+                  [](const Result<Flush::Reply>& /*answer*/) {});
   }
 
   // Its process ends and its disk is gone. Its lease runs on.

@@ -60,7 +60,7 @@ class Striping : public ::testing::Test {
     Node& asker = parity_holder().node;
     asker.rpc.call(asker.peers.link(holder.node.self.address),
                    Flush{step, std::move(slots), holder.node.self.id}, {},
-                   [is_done](const Result<NoReply>& answer) { *is_done = answer.has_value(); });
+                   [is_done](const Result<Flush::Reply>& answer) { *is_done = answer.has_value(); });
     world.scheduler.run_for(1s);
     return *is_done;
   }

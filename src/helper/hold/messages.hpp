@@ -1,5 +1,5 @@
 // What the holders of records say to each other, and the assembler to them. Types 48 to 55, 58 to 60, 62,
-// 63, 118, 119 and 123.
+// 63, 118, 119, 123 and 147.
 #pragma once
 
 #include "common/async/rpc.hpp"
@@ -211,17 +211,40 @@ enum class Need : uint8_t {
   kAwaited,   // The asker cannot go on without it.
 };
 
+// A writer's word that its own write of this pack, into its run's folder, has succeeded.
+struct PackWord {
+  std::string name;
+  uint64_t size = 0;
+  uint64_t index_checksum = 0;
+  std::string index;  // Its envelope. Empty if that is too large to keep or to send.
+  MSGPACK_DEFINE(name, size, index_checksum, index)
+};
+
 // Write what you would pack of this step, and your copies of `slots`. If they are awaited, the answer comes
 // once they are durable, and otherwise at once.
 struct Flush {
   static constexpr uint16_t kType = 51;
-  using Reply = NoReply;
+  struct Reply {
+    std::vector<PackWord> packs;  // If awaited, all that the helper has written of the step, but for `known`.
+    MSGPACK_DEFINE(packs)
+  };
   StepName step;
   std::vector<Slot> slots;  // Ascending.
   HelperId to;              // Another helper at its address must not answer that it has nothing.
   Need need = Need::kAwaited;
   bool all = false;  // Every record of the step: one that no vote names may help to rebuild another.
-  MSGPACK_DEFINE(step, slots, to, need, all)
+  std::vector<std::string> known;  // Packs of this helper that the asker has been told of.
+  // Those of them that their shards have not shown the asker. Their records are to be packed again.
+  std::vector<std::string> unfit;
+  bool lets_go = false;  // The ledger is being parked or closed, so the step may never be published.
+  MSGPACK_DEFINE(step, slots, to, need, all, known, unfit, lets_go)
+};
+
+// From an assembler to the step's holders. The manifest is durable, so their copies may go.
+struct StepIsPublished {
+  static constexpr uint16_t kType = 147;
+  StepName step;
+  MSGPACK_DEFINE(step)
 };
 
 }  // namespace tp

@@ -31,8 +31,8 @@ size_t blocks_in(const Node& node, const StepName& step) {
 }
 
 // kCorrupt, with nothing written, if a record no longer has the checksums that it was staged with.
-Result<> put_pack(Store& store, const StepName& step, const std::string& name,
-                  const std::vector<Record>& records, uint64_t leaves_free) {
+Result<PackWord> put_pack(Store& store, const StepName& step, const std::string& name,
+                          const std::vector<Record>& records, uint64_t leaves_free) {
   const Buffers pack = encode_pack(records);
   const uint64_t index = checksum(pack.front().span());
   Result<> intact;
@@ -42,10 +42,10 @@ Result<> put_pack(Store& store, const StepName& step, const std::string& name,
       intact = check_body(records[i].header, records[i].body);
     return intact.has_value();
   };
-  if (!is_intact()) return intact;
+  if (!is_intact()) return fail(intact.error());
   const ContentsCheck again(pack, is_intact);
   const Result<> written = put_step_file_leaving(store, step, name, pack, leaves_free);
-  return intact ? written : intact;
+  return (intact ? written : intact).map([&] { return word_for(name, pack); });
 }
 
 // In a large pool, all helpers must not read all packs.
@@ -72,6 +72,7 @@ WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, LateFiles
       written_(node.loop) {
   node_.serve(this, &WriteBack::on_stored);
   node_.serve(this, &WriteBack::on_still_packing);
+  node_.serve(this, &WriteBack::on_published);
   for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer(i == 0 ? Takes::kAwaited : Takes::kAny));
   for (int i = 0; i < kWritersOfSmallPacks; ++i) scope_.spawn(run_writer(Takes::kSmall));
   scope_.spawn(holdings_.recover(stripes_, [this](const HeldRef& held) {
@@ -371,8 +372,9 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   for (const Record& record : pack.records) bytes += record.header.body_size();
   ++puts_;
   const std::shared_ptr<void> writing = late_files_.note_write(step);
-  Result<> written = co_await node_.in_store(Lane::kBulk, put_pack, step, name, std::move(pack.records),
-                                             room_.leaves_free(step.run));
+  Result<PackWord> word = co_await node_.in_store(Lane::kBulk, put_pack, step, name, std::move(pack.records),
+                                                  room_.leaves_free(step.run));
+  Result<> written = word.map([&](PackWord& pack_word) { packs_.note(step, std::move(pack_word)); });
   if (const RunRef run = node_.directory.run(step.run); written && (!run || run->closed()))
     written = co_await node_.in_store(Lane::kControl, tidy_if_deleted, step);
   --puts_;
@@ -405,6 +407,10 @@ void WriteBack::on_stored(const Stored& notice, const Caller& /*caller*/) {
     holdings_.drop(held);
   }
   written_.notify();
+}
+
+void WriteBack::on_published(const StepIsPublished& notice, const Caller& /*caller*/) {
+  packs_.forget(notice.step);
 }
 
 void WriteBack::on_still_packing(const StillPacking& question, const Caller& caller) {
@@ -445,11 +451,11 @@ std::vector<HeldRef> WriteBack::start_flush(const Flush& request) {
 
 void WriteBack::flush(const Flush& request, const Caller& caller) {
   std::vector<HeldRef> awaited = start_flush(request);
-  if (awaited.empty() || request.need != Need::kAwaited) return caller.reply(NoReply{});
-  scope_.spawn(answer_flush(request.step, std::move(awaited), caller));
+  if (awaited.empty() || request.need != Need::kAwaited) return caller.reply(packs_.answer(request));
+  scope_.spawn(answer_flush(request, std::move(awaited), caller));
 }
 
-Task<> WriteBack::answer_flush(StepName step, std::vector<HeldRef> awaited, Caller caller) {
+Task<> WriteBack::answer_flush(Flush request, std::vector<HeldRef> awaited, Caller caller) {
   const Heartbeat heartbeat(node_.loop, caller, kWritingHeartbeat);
   // Writes that hang must not cost each later step the whole limit again.
   Instant moved = writes_ > 0 ? last_move_ : node_.loop.now();
@@ -463,14 +469,14 @@ Task<> WriteBack::answer_flush(StepName step, std::vector<HeldRef> awaited, Call
     if (std::ranges::all_of(awaited, [](const HeldRef& held) { return held->is_unreadable; }))
       co_return caller.refuse({Code::kUnavailable, "its disk does not give the records back"});
     // Second holders would only add to the queue for a store that is slow but working.
-    const auto pending = pending_.find(step);
+    const auto pending = pending_.find(request.step);
     if (done > 0 || (pending != pending_.end() && pending->second.awaited &&
                      (!pending->second.resting || !lacking_ballast_.empty())))
       moved = std::max(moved, last_move_);
     if (failures_ > failures || node_.loop.now() >= moved + kFlushLimit)
       co_return caller.refuse(store_error_.value_or(Error{Code::kUnavailable, "the store is slow"}));
   }
-  caller.reply(NoReply{});
+  caller.reply(packs_.answer(request));
 }
 
 }  // namespace tp

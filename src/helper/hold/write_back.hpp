@@ -11,6 +11,7 @@
 #include "helper/hold/pack_queue.hpp"
 #include "helper/hold/pack_rules.hpp"
 #include "helper/hold/store_room.hpp"
+#include "helper/hold/written_packs.hpp"
 
 namespace tp {
 
@@ -78,8 +79,9 @@ class WriteBack {
   void note_outcome(const StepName& step, const Result<>& written, bool awaited);
   void put_back(Pending& pending, std::span<const HeldRef> records, bool only_waits);
   void on_stored(const Stored& notice, const Caller& caller);
+  void on_published(const StepIsPublished& notice, const Caller& caller);
   void on_still_packing(const StillPacking& question, const Caller& caller);
-  Task<> answer_flush(StepName step, std::vector<HeldRef> awaited, Caller caller);
+  Task<> answer_flush(Flush request, std::vector<HeldRef> awaited, Caller caller);
 
   Node& node_;
   Holdings& holdings_;
@@ -87,6 +89,7 @@ class WriteBack {
   LateFiles& late_files_;
   std::function<IntakeLoad()> intake_load_;
   StoreRoom room_;
+  WrittenPacks packs_{node_.loop, holdings_};
   std::map<StepName, Pending> pending_;
   PackQueue schedule_;                  // Of those. Call requeue() after each change.
   std::set<StepName> lacking_room_;     // Those of them whose last write found no space.

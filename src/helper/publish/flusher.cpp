@@ -87,7 +87,7 @@ Task<std::optional<Flusher::Outcome>> Flusher::await_last(Inbox<Outcome> outcome
 }
 
 Task<> Flusher::ask(FlushOrder order, Inbox<Outcome> outcomes) {
-  const Result<NoReply> answer = co_await patience_.ask(node_.peers.link(order.address), order.request);
+  const Result<Flush::Reply> answer = co_await patience_.ask(node_.peers.link(order.address), order.request);
   outcomes.push({order.request.to, answer.has_value()});
 }
 

@@ -1,0 +1,80 @@
+#include "helper/hold/written_packs.hpp"
+
+#include "common/format/layout.hpp"
+#include "helper/hold/step_files.hpp"
+
+namespace tp {
+namespace {
+
+// Past these, the assembler reads an index from the store.
+constexpr uint64_t kMostKeptIndexBytes = uint64_t{32} << 20;
+constexpr uint64_t kMostIndexBytesOfAnAnswer = uint64_t{1} << 20;
+constexpr Duration kKeptWithoutCopies = 120s;  // Then the marks must do.
+
+bool has(const std::vector<std::string>& names, const PackWord& pack) {
+  return std::ranges::find(names, pack.name) != names.end();
+}
+
+}  // namespace
+
+PackWord word_for(std::string name, const Buffers& pack) {
+  const Buffer& index = pack.front();
+  return {std::move(name), total_size(pack), checksum(index.span()),
+          std::string(index.size() <= kMostIndexBytesOfAnAnswer ? index.text() : "")};
+}
+
+std::string mark_name(std::string_view pack, uint64_t index_checksum) {
+  pack.remove_suffix(layout::kPackSuffix.size());
+  return fmt::format("{:016x}-{}{}", index_checksum, pack, kMarkSuffix);
+}
+
+Result<> mark_pack(Store& store, const StepName& step, const PackWord& pack) {
+  return put_step_file(store, step, mark_name(pack.name, pack.index_checksum), {});
+}
+
+void WrittenPacks::note(const StepName& step, PackWord pack) {
+  forget_old_steps();
+  if (index_bytes_ + pack.index.size() > kMostKeptIndexBytes) std::string().swap(pack.index);
+  index_bytes_ += pack.index.size();
+  Written& written = steps_[step];
+  written.packs.push_back(std::move(pack));
+  written.last = loop_.now();
+}
+
+Flush::Reply WrittenPacks::answer(const Flush& request) {
+  Flush::Reply reply;
+  const auto written = steps_.find(request.step);
+  if (written == steps_.end()) return reply;
+  std::erase_if(written->second.packs, [&](const PackWord& pack) {
+    const bool is_unfit = has(request.unfit, pack);
+    if (is_unfit) index_bytes_ -= pack.index.size();
+    return is_unfit;
+  });
+  uint64_t room = kMostIndexBytesOfAnAnswer;
+  for (const PackWord& pack : written->second.packs) {
+    if (request.need != Need::kAwaited || has(request.known, pack)) continue;
+    reply.packs.push_back(
+        {pack.name, pack.size, pack.index_checksum, pack.index.size() <= room ? pack.index : std::string()});
+    room -= reply.packs.back().index.size();
+  }
+  return reply;
+}
+
+void WrittenPacks::forget(const StepName& step) {
+  const auto written = steps_.extract(step);
+  if (!written) return;
+  for (const PackWord& pack : written.mapped().packs) index_bytes_ -= pack.index.size();
+}
+
+void WrittenPacks::forget_old_steps() {
+  const Instant now = loop_.now();
+  if (now < next_sweep_) return;
+  next_sweep_ = now + kKeptWithoutCopies / 8;
+  std::vector<StepName> old;
+  for (const auto& [step, written] : steps_) {
+    if (now - written.last > kKeptWithoutCopies && !holdings_.batches().contains(step)) old.push_back(step);
+  }
+  for (const StepName& step : old) forget(step);
+}
+
+}  // namespace tp
