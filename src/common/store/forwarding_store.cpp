@@ -61,6 +61,8 @@ Result<> ForwardingStore::check_copy(const RunId& run) {
   return target().and_then([&](Store* store) { return store->check_copy(run); });
 }
 
+Result<Shards*> ForwardingStore::shards() { return target().and_then(&Store::shards); }
+
 std::vector<Store*> ForwardingStore::parts() {
   const Result<Store*> store = target();
   return store ? (*store)->parts() : Store::parts();

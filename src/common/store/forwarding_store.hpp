@@ -22,6 +22,7 @@ class ForwardingStore : public Store {
   Result<> sync(const std::string& folder) override;
   Result<bool> confirm(const std::string& key) override;
   Result<> check_copy(const RunId& run) override;
+  Result<Shards*> shards() final;
   std::vector<Store*> parts() override;
   Result<StoreRoot*> root() override;
   [[nodiscard]] size_t calls_at_once() const final;

@@ -9,6 +9,7 @@
 #include "common/format/layout.hpp"
 #include "common/store/exclusive.hpp"
 #include "common/store/keys.hpp"
+#include "common/store/shards.hpp"
 
 namespace tp {
 namespace {
@@ -29,16 +30,16 @@ bool is_in_catalog(std::string_view key) {
   return parts.size() > 2 && parts[2] == "head";
 }
 
-class ShardedStore final : public Store {
+class ShardedStore final : public Store, private Shards {
  public:
   explicit ShardedStore(std::vector<Shard> shards) : shards_(std::move(shards)), exclusive_(shards_.size()) {}
 
   Result<> put(const std::string& key, const Buffers& contents) override {
-    return ready_to_write().and_then([&] { return home_of(key).put(key, contents); });
+    return ready_to_write().and_then([&] { return store_of(key).put(key, contents); });
   }
 
   Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override {
-    return ready_to_write().and_then([&] { return home_of(key).put_leaving(key, contents, free_bytes); });
+    return ready_to_write().and_then([&] { return store_of(key).put_leaving(key, contents, free_bytes); });
   }
 
   // That of the shard that will be full first.
@@ -52,38 +53,38 @@ class ShardedStore final : public Store {
   }
 
   Result<bool> create(const std::string& key, const Buffers& contents) override {
-    return ready_to_create(key).and_then([&] { return home_of(key).create(key, contents); });
+    return ready_to_create(key).and_then([&] { return store_of(key).create(key, contents); });
   }
 
   Result<std::optional<Buffer>> agree(const std::string& key, const Buffer& mine) override {
-    return ready_to_create(key).and_then([&] { return home_of(key).agree(key, mine); });
+    return ready_to_create(key).and_then([&] { return store_of(key).agree(key, mine); });
   }
 
   Result<bool> create_agreed(const std::string& key, const Buffers& contents) override {
-    return ready_to_create(key).and_then([&] { return home_of(key).create_agreed(key, contents); });
+    return ready_to_create(key).and_then([&] { return store_of(key).create_agreed(key, contents); });
   }
 
   Result<> end_agreement(const std::string& key) override {
-    return ready_to_read().and_then([&] { return home_of(key).end_agreement(key); });
+    return ready_to_read().and_then([&] { return store_of(key).end_agreement(key); });
   }
 
   bool agrees_first() override { return std::ranges::any_of(parts(), &Store::agrees_first); }
 
   void expect_create(const std::string& key) override {
-    if (marked_) home_of(key).expect_create(key);
+    if (marked_) store_of(key).expect_create(key);
   }
 
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
-    return ready_to_read().and_then([&] { return home_of(key).read(key, offset, size); });
+    return ready_to_read().and_then([&] { return store_of(key).read(key, offset, size); });
   }
 
   Result<> remove(const std::string& key) override {
-    return ready_to_read().and_then([&] { return home_of(key).remove(key); });
+    return ready_to_read().and_then([&] { return store_of(key).remove(key); });
   }
 
   Result<std::vector<StoreEntry>> list(const std::string& folder) override {
     if (auto ready = ready_to_read(); !ready) return fail(ready.error());
-    if (is_in_catalog(folder)) return home_of(folder).list(folder);
+    if (is_in_catalog(folder)) return store_of(folder).list(folder);
     std::vector<std::future<Result<std::vector<StoreEntry>>>> listings;
     listings.reserve(shards_.size());
     for (Store* part : parts()) {
@@ -100,12 +101,16 @@ class ShardedStore final : public Store {
   }
 
   Result<> sync(const std::string& folder) override {
-    if (is_in_catalog(folder)) return home_of(folder).sync(folder);
+    if (is_in_catalog(folder)) return store_of(folder).sync(folder);
     for (Store* part : parts()) {
       if (auto synced = part->sync(folder); !synced) return synced;
     }
     return {};
   }
+
+  Result<bool> confirm(const std::string& key) override { return store_of(key).confirm(key); }
+
+  Result<Shards*> shards() override { return static_cast<Shards*>(this); }
 
   std::vector<Store*> parts() override {
     std::vector<Store*> stores(shards_.size());
@@ -138,16 +143,36 @@ class ShardedStore final : public Store {
 
   // Checked only when it matters, since hundreds of helpers may start at once, and most never create a file.
   Result<> ready_to_create(const std::string& key) {
-    const size_t shard = shard_of(key);
+    const size_t shard = home_of(key);
     if (auto ready = ready_to_write(); !ready || exclusive_[shard]) return ready;
     return check_exclusive_create(*shards_[shard].store).map([&] { exclusive_[shard] = true; });
   }
 
   // Part of the stored format.
-  [[nodiscard]] size_t shard_of(const std::string& key) const {
-    return is_in_catalog(key) ? 0 : checksum(bytes_of(from_uid_on(key).value_or(key))) % shards_.size();
+  [[nodiscard]] ShardId home_of(const std::string& key) const override {
+    if (is_in_catalog(key)) return 0;
+    if (const std::optional<ShardId> named = shard_in_name(key)) return *named < shards_.size() ? *named : 0;
+    return static_cast<ShardId>(checksum(bytes_of(from_uid_on(key).value_or(key))) % shards_.size());
   }
-  Store& home_of(const std::string& key) { return *shards_[shard_of(key)].store; }
+
+  [[nodiscard]] std::vector<ShardInfo> known() const override {
+    std::vector<ShardInfo> table;
+    for (ShardId id = 0; id < shards_.size(); ++id) table.push_back({.id = id, .has_catalog = id == 0});
+    return table;
+  }
+  Result<> refresh() override { return {}; }
+  Store& shard(ShardId id) { return *shards_[id < shards_.size() ? id : 0].store; }
+  Result<ShardProbe> probe(ShardId id) override {
+    const Result<Buffer> marker = shard(id).read_all(kShardMarker);
+    if (!marker) return fail(Code::kUnavailable, "shard {}: {}", id, marker.error().message);
+    return ShardProbe{.space = shard(id).space()};
+  }
+  Result<std::vector<StoreEntry>> list_on(ShardId id, const std::string& folder) override {
+    return shard(id).list(folder);
+  }
+  Result<> sync_on(ShardId id, const std::string& folder) override { return shard(id).sync(folder); }
+
+  Store& store_of(const std::string& key) { return *shards_[home_of(key)].store; }
 
   const std::vector<Shard> shards_;
   std::vector<std::atomic<bool>> exclusive_;

@@ -9,6 +9,7 @@
 
 namespace tp {
 
+class Shards;
 class StoreRoot;
 struct RunId;
 
@@ -87,6 +88,8 @@ class Store {
   // another is in its place.
   virtual Result<> check_copy(const RunId& /*run*/) { return {}; }
 
+  // Null for a folder or a single bucket. It does not block. shards.hpp has the calls that serve both.
+  virtual Result<Shards*> shards() { return nullptr; }
   // The independent stores that this one spreads its files over.
   virtual std::vector<Store*> parts() { return {this}; }
   // Of one of those: its folder, or null if it is no folder store.
