@@ -10,4 +10,8 @@
 
 **Cost.** New kinds of file. If an earlier release finished a run and deleted none of a window's steps, nothing shows that window once it is archived. It may then be published again, with the same values.
 
-**Then** the tester of the fix showed that an earlier release's `rm` left no digests. A renamed run now finds its windows by their uid (`Visit.FindsAnEarlierReleasesWindowsUnderTheRunsFormerName`). **Still open:** if such a run's windows are archived before this release has visited it, it looks like one that never had any, and they are published from the steps that `rm` left.
+**Then** the tester of the fix showed that an earlier release's `rm` left no digests. A renamed run now finds its windows by their uid (`Visit.FindsAnEarlierReleasesWindowsUnderTheRunsFormerName`).
+
+**Last,** if such a run's windows were archived before a later release visited it, it looked like one that never had any, and they were published from the steps that `rm` left. No file tells the two apart, so the pool no longer guesses.
+A run of 0.3.0 that has a deleted step in a window of which nothing is known gets no windows, and keeps its steps, until someone runs `tidepool upkeep --old-windows publish` or `skip`. `status` says so.
+Skipping by default lost, since expiry would then delete snapshots that were never averaged. `test_nor_are_they_if_its_note_has_gone_too` and the two tests after it.

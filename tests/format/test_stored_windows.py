@@ -8,7 +8,6 @@ import tarfile
 from pathlib import Path
 
 import tidepool
-from open_bugs.expecting import expect, open_bug
 from support.build import run_tidepool
 
 
@@ -49,17 +48,39 @@ def test_its_windows_are_not_published_again_once_they_are_archived(tmp_path):
     assert list(tidepool.results(store)) == ["sea"]
 
 
-@open_bug("nothing shows that the run had windows")
-def test_nor_are_they_if_its_note_has_gone_too(tmp_path):
+def without_windows_or_note(tmp_path):
     with tarfile.open(Path(__file__).with_name("windows.tar.xz")) as archive:
         archive.extractall(tmp_path)
     store = tmp_path / "store"
     (store / "sea.over3").rename(tmp_path / "archive")
     next(store.glob(".upkeep/runs/*")).unlink()
+    return store
+
+
+def test_nor_are_they_if_its_note_has_gone_too(tmp_path):
+    store = without_windows_or_note(tmp_path)
+    for _ in range(2):
+        assert "--old-windows" in run_tidepool("upkeep", store, "sea").stdout
+        assert list(tidepool.results(store)) == ["sea"]
+        assert tidepool.results(store)["sea"].steps() == [0, 2, 3, 4, 5, 6]
+
+
+def test_an_old_run_with_deleted_steps_gets_its_windows_on_request(tmp_path):
+    store = without_windows_or_note(tmp_path)
+    run_tidepool("upkeep", store, "sea", "--old-windows", "publish")
+    windows = tidepool.results(store)["sea.over3"]
+    assert [int(windows[number]["u_steps"][...].item()) for number in windows.steps()] == [2, 3]
+    assert "--old-windows" not in run_tidepool("upkeep", store, "sea").stdout
+
+
+def test_its_steps_expire_again_once_its_archived_windows_are_skipped(tmp_path):
+    store = without_windows_or_note(tmp_path)
+    run_tidepool("expire", store, "sea", "--keep-last", 2)
     run_tidepool("upkeep", store, "sea")
-    names = sorted(tidepool.results(store))
-    assert names in (["sea"], ["sea", "sea.over3"])
-    expect(names == ["sea"], "its windows were published again")
+    assert tidepool.results(store)["sea"].steps() == [0, 2, 3, 4, 5, 6]
+    run_tidepool("upkeep", store, "sea", "--old-windows", "skip")
+    assert "--old-windows" not in run_tidepool("upkeep", store, "sea").stdout
+    assert list(tidepool.results(store)) == ["sea"] and tidepool.results(store)["sea"].steps()[0] > 0
 
 
 if __name__ == "__main__":

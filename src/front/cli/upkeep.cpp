@@ -55,12 +55,12 @@ Result<upkeep::WindowResult> compute(Store& store, const upkeep::WindowPlan& pla
       .map([&] { return std::move(total); });
 }
 
-Result<> catch_up(const Run& run, const Clocks& clocks) {
+Result<> catch_up(const Run& run, const Clocks& clocks, upkeep::OldWindows old) {
   upkeep::VisitReport report{.has_moved = true};
   uint64_t windows = 0;
   uint64_t deleted = 0;
   while (report.has_moved && !report.is_over) {
-    upkeep::Visit visit(run.store(), note_name(run.id()), run.id());
+    upkeep::Visit visit(run.store(), note_name(run.id()), run.id(), old);
     visit.begin();
     while (const upkeep::WindowPlan* plan = visit.next_window())
       visit.publish(compute(run.store(), *plan), clocks.now());
@@ -69,15 +69,27 @@ Result<> catch_up(const Run& run, const Clocks& clocks) {
     deleted += report.deleted;
   }
   fmt::print("Published {} windows of {}, and deleted {} steps\n", windows, to_string(run.id()), deleted);
-  return report.problem.empty() ? Result<>()
-                                : fail(Code::kUnavailable, "the rest must wait: {}", report.problem);
+  if (report.awaits_request) fmt::print("It gets windows only on request: {}\n", report.problem);
+  return report.problem.empty() || report.awaits_request
+             ? Result<>()
+             : fail(Code::kUnavailable, "the rest must wait: {}", report.problem);
 }
 
 Action define(CLI::App& app) {
   auto options = std::make_shared<RunOptions>();
   options->add_to(app);
-  return [options] {
-    return options->open().and_then([&](const Run& run) { return catch_up(run, Clocks(options->store)); });
+  auto choice = std::make_shared<std::string>();
+  app.add_option("--old-windows", *choice,
+                 "For a run of release 0.3.0 with deleted steps and no windows: publish them from the steps "
+                 "that are left, or skip them because they are archived")
+      ->check(CLI::IsMember({"publish", "skip"}));
+  return [options, choice] {
+    using upkeep::OldWindows;
+    const OldWindows old = choice->empty()     ? OldWindows::kAsk
+                           : *choice == "skip" ? OldWindows::kSkip
+                                               : OldWindows::kPublish;
+    return options->open().and_then(
+        [&](const Run& run) { return catch_up(run, Clocks(options->store), old); });
   };
 }
 

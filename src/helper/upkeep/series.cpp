@@ -6,6 +6,7 @@
 #include "helper/node/tidy.hpp"
 #include "helper/upkeep/outputs.hpp"
 #include "results/reader/decisions.hpp"
+#include "results/reader/published.hpp"
 
 namespace tp::upkeep {
 namespace {
@@ -136,29 +137,31 @@ Result<> close_former_windows(Store& store, const Run& source, const WindowsHome
       [&](bool closed) { return closed ? Result<>() : close_windows(store, source, target, 0); });
 }
 
+bool is_open() { return true; }
+
 }  // namespace
 
-Result<> Series::open(bool may_declare, StepIndex thinned) {
+Result<bool> Series::open(bool may_declare, StepIndex thinned, OldWindows old) {
   const auto home = std::ranges::find(homes_, source_.id(), &WindowsHome::source);
   const std::optional<RunId> named = home != homes_.end() ? home->target : progress_.target;
   const Result<std::optional<RunInfo>> info = named ? find_run(store_, *named) : std::nullopt;
   if (!info) return fail(info.error());
-  if (Result<> taken = *info ? take_target(**info) : Result<>(); !taken) return taken;
+  if (Result<> taken = *info ? take_target(**info) : Result<>(); !taken) return fail(taken.error());
   if (home != homes_.end()) inherited_ = home->earlier;
-  if (progress_.target) return home == homes_.end() ? take_up_from_note() : Result<>();
+  if (progress_.target) return (home == homes_.end() ? take_up_from_note() : Result<>()).map(is_open);
 
   const Result<uint64_t> receipted = count_receipted(source_.store(), source_.id(), length_);
   if (!receipted) return fail(receipted.error());
   progress_.next = std::max(*receipted, target_ ? first_ : progress_.next);
   progress_.target = named;
   // Under a new name, it gets a run of windows only once another is due.
-  if (!homes_.empty() || *receipted > 0 || !may_declare) return {};
-  return begin_first(thinned);
+  if (!homes_.empty() || *receipted > 0 || !may_declare) return true;
+  return begin_first(thinned, old);
 }
 
 // A pool that wrote no receipts may have published windows that have been archived since, or are under the
 // run's former name. It deleted a step only after them.
-Result<> Series::begin_first(StepIndex thinned) {
+Result<bool> Series::begin_first(StepIndex thinned, OldWindows old) {
   const Result<StepIndex> end = thinned_without_receipts(source_.store(), source_.id());
   if (!end) return fail(end.error());
   uint64_t done = *end > thinned ? (*end - 1) / length_ + 1 : 0;
@@ -168,15 +171,28 @@ Result<> Series::begin_first(StepIndex thinned) {
   if (!runs) return fail(runs.error());
   for (const RunInfo& run : *runs) {
     if (!are_windows_of(run.declaration.id, source_.id(), length_)) continue;
-    if (run.declaration.id.run == own.run) return declare();
+    if (run.declaration.id.run == own.run) return declare().map(is_open);
     const Result<uint64_t> under_former_name = count_if_renamed(store_, source_, run.declaration);
     if (!under_former_name) return fail(under_former_name.error());
     done = std::max(done, *under_former_name);
   }
-  if (done <= progress_.next) return declare();
+  const Result<std::vector<StepState>> steps =
+      source_.info().knows_nesting ? std::vector<StepState>() : list_steps(source_.store(), source_.info());
+  if (!steps) return fail(steps.error());
+  const std::span later = std::span(*steps).subspan(std::min<size_t>(done * length_, steps->size()));
+  if (std::ranges::count(later, StepState::kDeleted) > 0) {
+    if (old == OldWindows::kAsk) return false;
+    if (old == OldWindows::kSkip) {
+      const Result<bool> closed = source_.closed();
+      if (!closed) return closed;
+      done = (steps->size() + (*closed ? length_ - 1 : 0)) / length_;
+    }
+  }
+  if (done <= progress_.next) return declare().map(is_open);
   const uint64_t last = done - 1;
   return write_receipt(source_.store(), source_.id(), length_, last, {}).map([&] {
     progress_.next = last + 1;
+    return true;
   });
 }
 

@@ -7,6 +7,11 @@
 
 namespace tp::upkeep {
 
+// Release 0.3.0 left no trace of windows in their source's folder. Once they are archived, the source looks
+// like a run that never had any. If it has deleted steps, publishing them again would give other values, so
+// only a person can decide.
+enum class OldWindows : uint8_t { kAsk, kPublish, kSkip };
+
 class Series {
  public:
   // `progress` must outlive the series, which keeps it up to date.
@@ -18,8 +23,8 @@ class Series {
         homes_(std::move(homes)) {}
 
   // Finds the run of windows, or declares the source's first. The other calls need it to have succeeded.
-  // The note accounts for the deletions before the step `thinned`.
-  Result<> open(bool may_declare, StepIndex thinned);
+  // The note accounts for the deletions before the step `thinned`. False if a person must decide.
+  Result<bool> open(bool may_declare, StepIndex thinned, OldWindows old);
   // Passes the windows that are published, and plans the next, if the source's first `published` steps fill
   // it or are all that it will have.
   Result<std::optional<WindowPlan>> plan_next(StepIndex published, bool are_all);
@@ -34,7 +39,7 @@ class Series {
   Result<StepFacts::Windows> look_up(StepIndex step, const FieldSpec& field, uint32_t level);
 
  private:
-  Result<> begin_first(StepIndex thinned);
+  Result<bool> begin_first(StepIndex thinned, OldWindows old);
   Result<> declare();
   Result<> take_target(const RunInfo& info);
   Result<> take_up_from_note();

@@ -22,8 +22,9 @@ void Visit::begin() {
   for (const auto& [length, of_length] : *homes) note_.windows.try_emplace(length);
   for (auto& [length, progress] : note_.windows) {
     Series series(store_, *run_, length, progress, std::move((*homes)[length]));
-    if (went_well(series.open(!is_deleted_, std::max(note_.dropped, note_.expired))))
-      series_.emplace(length, std::move(series));
+    const Result<bool> is_open = series.open(!is_deleted_, std::max(note_.dropped, note_.expired), old_);
+    if (is_open == false) undecided_ = length;
+    if (went_well(is_open) && *is_open) series_.emplace(length, std::move(series));
   }
 }
 
@@ -326,12 +327,20 @@ VisitReport Visit::end(const TimeOfDay& now) {
       return thin(*rules, time);
     }));
   }
+  if (undecided_ && report_.problem.empty()) {
+    report_.awaits_request = true;
+    report_.problem = fmt::format(
+        "release 0.3.0 may have published {} before it deleted some of the run's steps. If those windows are "
+        "archived, run `tidepool upkeep --old-windows skip` on the run, and else `--old-windows publish`",
+        name_of_windows(note_.run.name, *undecided_));
+  }
   if (report_.is_over && report_.problem.empty()) went_well(settle_deeds_of_run(store_, run_->id()));
   report_.is_over &= report_.problem.empty();
   const bool has_moved = report_.has_moved || report_.windows > 0 || serialize(note_) != saved_;
   const bool is_saved = went_well(save(rules));
   report_.has_moved = has_moved && is_saved;
   report_.is_over &= is_saved;
+  report_.awaits_request &= is_saved;
   return report_;
 }
 

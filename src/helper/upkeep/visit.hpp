@@ -19,14 +19,15 @@ struct VisitReport {
   uint64_t windows = 0;
   uint64_t deleted = 0;
   std::string problem;
-  MSGPACK_DEFINE(run, is_over, has_moved, is_open, due_in_ms, windows, deleted, problem)
+  bool awaits_request = false;  // The only problem is that a person must decide: see OldWindows.
+  MSGPACK_DEFINE(run, is_over, has_moved, is_open, due_in_ms, windows, deleted, problem, awaits_request)
 };
 
 class Visit {
  public:
   // With `run`, a note that is absent or damaged is begun anew.
-  Visit(Store& store, const std::string& note, std::optional<RunId> run)
-      : store_(store), key_(note_key(note)), named_(std::move(run)), report_{key_} {}
+  Visit(Store& store, const std::string& note, std::optional<RunId> run, OldWindows old = OldWindows::kAsk)
+      : store_(store), key_(note_key(note)), named_(std::move(run)), old_(old), report_{key_} {}
   Visit(const Visit&) = delete;
   Visit& operator=(const Visit&) = delete;
 
@@ -65,6 +66,7 @@ class Visit {
   Store& store_;
   std::string key_;
   std::optional<RunId> named_;
+  OldWindows old_;
   VisitReport report_;
   UpkeepNote note_;
   std::string saved_;  // The note as the store has it.
@@ -73,6 +75,7 @@ class Visit {
   bool has_all_steps_ = false;         // The run is closed, and the note has scanned it all.
   std::map<uint32_t, Series> series_;  // Those that could be opened.
   std::set<uint32_t> stalled_;         // The lengths that have failed in this visit.
+  std::optional<uint32_t> undecided_;  // A length about which a person must decide.
   std::optional<WindowPlan> plan_;
   uint32_t planned_ = 0;  // Its length.
 };
