@@ -29,4 +29,8 @@ number, and a record counts only if it has a decided digest.
 **Old pools on the same store.** An independent test had a pool of cbc8131 open a run that this release was serving, and publish over a saved block: it knows no epochs, and nothing claimed the run any more.
 A newer version of the declaration would keep old readers out too. So a run gets one claim before its first epoch, and snapshots name a pool that no old one is.
 
-**Not covered.** If etcd is lost, the release is one of the first two, and the operator leaves out every folder of the last members, only the store's note of the handover can name them, and `migrate` then asks for their folders. The first release wrote no such note, nor did the second while the store was down. The folders that are given, the store and etcd are then just as if the pool had been killed before that handover, so no rule can tell. The other folders are refused when they return.
+**Folders that are left out.** If etcd is lost, the release is one of the first two, and the operator leaves out every folder of the last members, only the store's note of the handover can name them, and `migrate` then asks for their folders. The first release wrote no such note, nor did the second while the store was down. The folders that are given, the store and etcd are then just as if the pool had been killed before that handover, so no rule can tell. The other folders are refused when they return.
+
+A backup of etcd from before that handover looks the same, so a kept etcd proves nothing either. `migrate` therefore refuses every live ledger of those releases until the operator gives `--vouch` or `--without-missing`,
+and so says that there are no other folders or that they are given up. The test is `test_a_ledger_that_may_have_moved_unseen_is_not_migrated_on_a_guess`.
+Closing such runs instead would keep any job from overwriting a saved block. But it would end every run of every such pool, with its half-built steps, also where the operator has given all the folders.

@@ -17,3 +17,4 @@ With the count in a file's name, the listing that readers already make would sho
 
 **How it ended.** An empty mark, `INDEX.ok`, follows each manifest. It lies in the same folder, so readers make no further request. The assembler writes it while it tidies the step, after the next step may appear, and any helper that later finds the step without one adds it.
 That costs one write for each step. A manifest that is lost before its mark is written, or together with it, still does not show. Nor does it in the one call that lists nothing, for the number of a run's last step. The tests are `test_the_loss_of_an_open_run_s_newest_manifest_shows` and `Damage.WhoeverFindsAStepPublishedMakesTheLossOfItsManifestShow`.
+Runs of earlier releases get the marks [at the upgrade](../upgrade-once.md).

@@ -13,3 +13,7 @@
 **A namesake counted as a tie,** since runs of those releases have no random uid. It no longer does if it has published fewer steps than the copies say, or is at rest without their blocks.
 Two pools that were both killed, with empty etcds and runs that agree so far, can have identical stores, so no rule tells them apart. The old votes are therefore moved to `earlier-votes/`, and the mistake can be undone.
 The tests are `test_a_shorter_namesake_does_not_make_a_store_the_folders_own` and `test_a_migration_to_the_wrong_store_can_be_undone`.
+
+**How it ended.** A name or a path is no proof, so `migrate` no longer acts on one. It goes on by itself only if etcd or the store has a random number that the folders have too: a ledger's id or a member's incarnation.
+Otherwise it changes nothing, says what it cannot tell, and waits for the operator's `--vouch`. A local pool needs none, since its folder has all its helpers' and no others.
+The test is `test_a_killed_pool_with_a_like_run_is_not_taken_for_the_folders_own`.

@@ -14,5 +14,5 @@ and says Healthy. Only `status --simulation NAME` shows it.
 
 **Cost.** A few reads for each such run, whenever another helper becomes the oldest.
 
-**What is left.** The tester of upgrades found that such runs are still hidden if the upgrade begins on an empty etcd. No block is lost. Finding them takes a
-search of every run in the store, which was not tried. `test_status_lists_unpublished_runs_after_an_upgrade_on_an_empty_etcd` is expected to fail.
+**On an empty etcd** such runs stayed hidden. The notes are now written by [one walk of the store](../upgrade-once.md), which asks etcd nothing.
+The test is `test_a_pool_finds_the_unpublished_runs_of_a_stopped_release_on_an_empty_etcd`.

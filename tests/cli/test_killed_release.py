@@ -27,6 +27,7 @@ def unpacked(tmp_path, story, release="598ee29"):
         key, prefix = json.loads((cluster.dir / "name.json").read_text())
         own, text = cluster.settings(), cluster.file.read_text()
         cluster.file.write_text(text.replace(own["key"], key).replace(own["etcd"]["prefix"], prefix))
+        cluster.vouch = [] if release == "cbc8131" else ["--vouch"]  # Earlier ones left too few traces.
         yield cluster
 
 
@@ -68,7 +69,7 @@ def start_as_seeds(cluster, *names):
 
 
 def migrate(cluster, *names, options=()):
-    return cluster.run("migrate", *(cluster.dir / name for name in names), *options).stdout
+    return cluster.run("migrate", *(cluster.dir / name for name in names), *options, *cluster.vouch).stdout
 
 
 def refusal(cluster, *names):

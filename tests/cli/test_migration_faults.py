@@ -45,14 +45,14 @@ def test_a_migration_can_be_repeated_on_fresh_copies(tmp_path, release):
     with unpacked(tmp_path, "killed", release) as cluster:
         if release == "cbc8131":
             cluster.restore_etcd(cluster.dir / "backup")
-        cluster.run("migrate", *copy_folders(cluster, tmp_path / "lost", *OLD))
+        cluster.run("migrate", *copy_folders(cluster, tmp_path / "lost", *OLD), *cluster.vouch)
         upgrade(cluster, *OLD)
         assert_is_whole(cluster)
 
 
 def test_old_votes_stay_if_the_linked_ledger_is_neither_there_nor_the_same(resumed, tmp_path):
     as_if_moved(resumed)
-    resumed.run("migrate", *copy_folders(resumed, tmp_path / "lost", *OLD, *NEW))
+    resumed.run("migrate", *copy_folders(resumed, tmp_path / "lost", *OLD, *NEW), "--vouch")
     link = re.search(r"lack the result.* delete (\S+) in the store", refusal(resumed, *OLD))[1]
     (resumed.store / link).unlink()
     upgrade(resumed, *OLD, *NEW)
@@ -96,10 +96,27 @@ def test_a_shorter_namesake_does_not_make_a_store_the_folders_own(killed, tmp_pa
         assert "their own pool's file" in other.refusal("migrate", *(killed.dir / name for name in OLD))
 
 
+@pytest.mark.parametrize("options", [[], ["--without-missing"]])
+def test_a_killed_pool_with_a_like_run_is_not_taken_for_the_folders_own(killed, tmp_path, options):
+    (tmp_path / "other").mkdir()
+    with unpacked(tmp_path / "other", "killed", "e6803db") as other:
+        before = files_of(killed), files_of(other)
+        assert "only names tie" in other.refusal("migrate", *options, *(killed.dir / name for name in OLD))
+        assert (files_of(killed), files_of(other)) == before
+
+
+@pytest.mark.parametrize("etcd", ["empty", "restored"])
+def test_a_ledger_that_may_have_moved_unseen_is_not_migrated_on_a_guess(resumed, etcd):
+    as_if_moved(resumed)
+    if etcd == "restored":
+        resumed.restore_etcd(resumed.dir / "backup")
+    assert "may have moved to helpers whose folders are not given" in refusal(resumed, *OLD)
+
+
 def test_a_migration_to_the_wrong_store_can_be_undone(killed, tmp_path):
     (tmp_path / "other").mkdir()
     with unpacked(tmp_path / "other", "killed", "e6803db") as other:
-        other.run("migrate", *(killed.dir / name for name in OLD))
+        other.run("migrate", "--vouch", *(killed.dir / name for name in OLD))
     for name in OLD:
         shutil.rmtree(killed.dir / name / "votes")
         (killed.dir / name / "earlier-votes").rename(killed.dir / name / "votes")

@@ -8,7 +8,6 @@ import time
 
 import tidepool
 from cli.test_folder_identity import cluster, point_at, send  # noqa: F401
-from cli.test_killed_release import OLD, as_if_moved, killed, resumed, unpacked  # noqa: F401
 from open_bugs.expecting import expect, open_bug
 from support.cluster import SEEDS, Cluster
 from support.processes import wait_until
@@ -20,10 +19,6 @@ def starts(cluster, name):  # noqa: F811
     cluster.spawn(name)
     wait_until(lambda: cluster.serves(name) or cluster.processes[name].poll() is not None, 60, name)
     return cluster.processes[name].poll() is None
-
-
-def migrates(cluster, folders):  # noqa: F811
-    return cluster.run("migrate", *(folders.dir / name for name in OLD), check=False).returncode == 0
 
 
 @open_bug("helpers read their counts only every 10 s")
@@ -54,19 +49,6 @@ def test_a_copy_on_other_machines_leaves_a_silent_pool_its_run(cluster, tmp_path
         while time.monotonic() < deadline:
             with contextlib.suppress(tidepool.Unavailable, tidepool.Conflict):
                 expect(send(open_run(copy.file, run="r"), 1) != tidepool.Outcome.SAVED, "no save in the copy")
-
-
-@open_bug("the two pools' stores and etcds can be the same to the byte")
-def test_migrate_refuses_a_killed_pool_with_a_like_run(killed, tmp_path):  # noqa: F811
-    (tmp_path / "other").mkdir()
-    with unpacked(tmp_path / "other", "killed", "e6803db") as other:
-        expect(not migrates(other, killed), "a refusal")
-
-
-@open_bug("nothing that it is given names the last members")
-def test_migrate_notices_that_all_folders_of_a_ledger_are_left_out(resumed):  # noqa: F811
-    as_if_moved(resumed)
-    expect(not migrates(resumed, resumed), "a refusal")
 
 
 @open_bug("a pool gets a new store by the same steps")

@@ -17,7 +17,7 @@ def test_what_root_migrates_stays_with_the_helpers_account(tmp_path):
         cluster.restore_etcd(cluster.dir / "backup")
         folders = [cluster.dir / name for name in OLD]
         run_program("chown", "-R", account, *folders)
-        cluster.run("migrate", *folders)
+        cluster.run("migrate", *folders, *cluster.vouch)
         foreign = [file for folder in folders for file in folder.rglob("*") if file.stat().st_uid != account]
         assert not foreign, foreign
 

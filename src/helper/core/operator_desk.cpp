@@ -2,7 +2,6 @@
 
 #include "common/async/heartbeat.hpp"
 #include "common/store/results.hpp"
-#include "helper/core/earlier_runs.hpp"
 #include "helper/core/left_listing.hpp"
 #include "helper/core/run_status.hpp"
 #include "helper/ledger/ask_members.hpp"
@@ -64,7 +63,6 @@ OperatorDesk::OperatorDesk(Node& node, Members& members, Keeper& keeper, Store& 
   });
   serve(Access::kPoolKey, &OperatorDesk::forget);
   serve(Access::kPoolKey, &OperatorDesk::set_failures);
-  scope_.spawn(mark_earlier_runs(node_));
 }
 
 template <class Request>

@@ -1,1 +1,1 @@
-tidepool_module(daemon tp_helper tp_upkeep tp_setup spdlog::spdlog)
+tidepool_module(daemon tp_helper tp_upkeep tp_upgrade tp_setup spdlog::spdlog)

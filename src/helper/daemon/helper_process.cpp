@@ -27,6 +27,7 @@
 #include "helper/setup/allegiance.hpp"
 #include "helper/setup/helper_folder.hpp"
 #include "helper/setup/services.hpp"
+#include "helper/upgrade/upgrade_chore.hpp"
 #include "helper/upkeep/dean.hpp"
 #include "helper/upkeep/visitor.hpp"
 
@@ -179,6 +180,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   scope.spawn(stand_aside_without_store(loop, helper, leaving));
   scope.spawn(announce_when_serving(loop, helper, config, leaving));
   scope.spawn(stop_when_refused(loop, helper));
+  scope.spawn(upgrade::upgrade_store_when_oldest(helper.node()));
   for (const Journal* journal : {&env.records, &env.votes}) scope.spawn(restart_once_readable(env, *journal));
   loop.run();
   if (const std::optional<Error> refusal = helper.refusal()) return fail(*refusal);

@@ -17,7 +17,7 @@ Incarnation incarnation_in(std::string_view key) {
   return Incarnation{number};
 }
 
-RunId name_in(std::string_view folder, RunUid uid = RunUid::kUnknown) {
+RunId name_in(std::string_view folder, RunUid uid) {
   const size_t slash = folder.find('/');
   return {layout::unescape(folder.substr(0, slash)).value_or(""),
           layout::unescape(folder.substr(slash + 1)).value_or(""), uid};
@@ -79,10 +79,7 @@ void Directory::apply(const KvUpdate& update) {
       apply_run(change);
       continue;
     }
-    if (change.key.starts_with(keys::kEarlierRuns)) {
-      earlier_runs_.insert(name_in(change.key.substr(keys::kEarlierRuns.size())));
-      continue;
-    }
+    if (change.key.starts_with(keys::kEarlierRuns)) continue;
     if (change.key.starts_with(keys::kRevoked)) {
       apply_revocation(change);
       continue;

@@ -66,9 +66,6 @@ class Directory {
   }
   // The same, but an id without a uid finds the newest run of its name.
   [[nodiscard]] RunRef find(const RunId& id, const std::set<RunUid>& other_than = {}) const;
-  [[nodiscard]] const std::set<RunId>& earlier_runs() const {
-    return earlier_runs_;
-  }  // As in keys::kEarlierRuns.
   // What etcd has of the run, or null.
   [[nodiscard]] RunRef hint(const RunId& id) const;
   [[nodiscard]] bool is_to_close(const RunId& id) const { return hint(id) && hint(id)->is_to_close; }
@@ -107,7 +104,6 @@ class Directory {
   std::map<std::string, size_t> active_in_domain_;
   std::map<RunId, RunRef> hints_;
   std::map<RunId, RunRef> runs_;
-  std::set<RunId> earlier_runs_;
   std::vector<RunId> changed_runs_;
   std::vector<Identity> departed_;
   bool helpers_changed_ = false;

@@ -343,10 +343,10 @@ Result<> down(const fs::path& dir, const Waiting& waiting) {
   });
 }
 
-Result<> migrate_offline(const fs::path& dir, const std::vector<fs::path>& folders, bool without_missing,
-                         const Waiting& waiting) {
+Result<> migrate_offline(const fs::path& dir, const std::vector<fs::path>& folders,
+                         const migrate::Assurances& assured, const Waiting& waiting) {
   PoolFolder folder(dir);
-  const auto migrate = [&] { return migrate_pool(dir, folders, without_missing, waiting.progress); };
+  const auto migrate = [&] { return migrate_pool(dir, folders, assured, waiting.progress); };
   const auto migrate_local = [&] {
     const bool was_down = running_in(folder).empty();
     Result<> done = folder.load_settings()

@@ -12,6 +12,10 @@
 #include "operator/local/waiting.hpp"
 #include "operator/scaling/policy.hpp"
 
+namespace tp::migrate {
+struct Assurances;
+}
+
 namespace tp::local {
 
 constexpr int kMinHelpers = 3;
@@ -57,6 +61,6 @@ PoolName name_of_pool(const PoolFile& pool, const std::filesystem::path& path);
 
 // For any pool: see migrate_pool(). A local pool's etcd is started for as long as it takes.
 Result<> migrate_offline(const std::filesystem::path& dir, const std::vector<std::filesystem::path>& folders,
-                         bool without_missing, const Waiting& waiting);
+                         const migrate::Assurances& assured, const Waiting& waiting);
 
 }  // namespace tp::local

@@ -3,7 +3,6 @@
 #include "helper/setup/helper_folder.hpp"
 #include "operator/admin/services.hpp"
 #include "operator/local/local_pool.hpp"
-#include "operator/migrate/migrate.hpp"
 
 namespace tp::local {
 namespace {
@@ -23,11 +22,12 @@ Result<migrate::HelperFolder> stopped_helper_in(const fs::path& folder) {
 Result<migrate::Request> request_for(const fs::path& path, std::vector<fs::path> folders) {
   const Result<PoolFile> pool = read_operator_file(path);
   if (!pool) return fail(pool.error());
+  migrate::Request request{*pool, name_of_pool(*pool, path)};
   if (const PoolFolder local(path); fs::exists(local.settings_file())) {
+    request.assured.vouches = folders.empty();  // Its folder has all its helpers', and no others.
     std::ranges::copy_if(local.helper_folders(), std::back_inserter(folders),
                          [](const fs::path& own) { return fs::exists(own / "id"); });
   }
-  migrate::Request request{*pool, name_of_pool(*pool, path)};
   std::set<fs::path> seen;
   for (const fs::path& folder : folders) {
     if (!seen.insert(fs::weakly_canonical(folder / ".")).second) continue;
@@ -45,10 +45,10 @@ Result<> carry_out_migration(const migrate::Request& request, const Progress& pr
 
 }  // namespace
 
-Result<> migrate_pool(const fs::path& pool, std::vector<fs::path> folders, bool without_missing,
+Result<> migrate_pool(const fs::path& pool, std::vector<fs::path> folders, const migrate::Assurances& assured,
                       const Progress& progress) {
   return request_for(pool, std::move(folders)).and_then([&](migrate::Request request) {
-    request.without_missing = without_missing;
+    request.assured = {assured.without_missing, assured.vouches || request.assured.vouches};
     return carry_out_migration(request, progress);
   });
 }

@@ -1,1 +1,1 @@
-tidepool_module(migrate tp_ledger tp_disk tp_admin)
+tidepool_module(migrate tp_upgrade tp_disk tp_admin)

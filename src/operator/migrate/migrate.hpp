@@ -16,11 +16,17 @@ struct HelperFolder {
   bool is_drained = false;  // Nothing in it is needed.
 };
 
+// What only the operator can know.
+struct Assurances {
+  bool without_missing = false;  // The folders that are not given are gone for good.
+  bool vouches = false;          // The folders are this pool's, and it has no others.
+};
+
 struct Request {
   PoolFile pool;
   PoolName name;
   std::vector<HelperFolder> folders;
-  bool without_missing = false;  // The operator says that the folders which it misses are gone for good.
+  Assurances assured;
 };
 
 // False if migrate() would find nothing of an earlier release in the folders or in etcd. Blocks.

@@ -6,6 +6,7 @@
 #include "helper/ledger/chain.hpp"
 #include "helper/ledger/chain_store.hpp"
 #include "helper/ledger/earlier_chains.hpp"
+#include "helper/upgrade/earlier_runs.hpp"
 #include "operator/migrate/store_traces.hpp"
 
 namespace tp::migrate {
@@ -47,7 +48,8 @@ class Planner {
     const auto sequence_of = [&](std::optional<uint64_t> told) {
       return told.value_or(*is_young ? 0 : info->sequence);
     };
-    is_own_pool_ |= std::ranges::any_of(copies, [&](const OldCopy& copy) { return etcd_knows(name, copy); });
+    is_proved_own_ |=
+        std::ranges::any_of(copies, [&](const OldCopy& copy) { return etcd_knows(name, copy); });
     std::map<uint64_t, Traces> namesakes;
     for (OldCopy& copy : copies)
       namesakes[sequence_of(copy.config.origin.sequence)].copies.push_back(std::move(copy));
@@ -68,9 +70,20 @@ class Planner {
   }
 
   Result<std::vector<RunPlan>> finish() {
-    for (const HelperFolder& folder : request_.folders)
-      is_own_pool_ |= etcd_.folders.contains(std::filesystem::weakly_canonical(folder.path));
-    if (!is_own_pool_ && !strays_.empty()) {
+    for (const HelperFolder& folder : request_.folders) {
+      seems_own_ |= etcd_.folders.contains(std::filesystem::weakly_canonical(folder.path));
+      missing_.erase(folder.id);
+    }
+    for (const HelperId& helper : etcd_.forgotten) missing_.erase(helper);
+    return check_pool_is_possible()
+        .and_then([&] { return check_none_is_missing(); })
+        .and_then([&] { return check_nothing_is_guessed(); })
+        .map([&] { return std::move(plans_); });
+  }
+
+ private:
+  [[nodiscard]] Result<> check_pool_is_possible() const {
+    if (!is_proved_own_ && !seems_own_ && !strays_.empty()) {
       return fail(
           Code::kConflict,
           "the folders have votes for {}, and nothing in this pool's etcd or store shows that they are "
@@ -78,9 +91,11 @@ class Planner {
           "gone for good, delete `votes` in the folders",
           fmt::join(strays_, ", "));
     }
-    for (const HelperFolder& folder : request_.folders) missing_.erase(folder.id);
-    for (const HelperId& helper : etcd_.forgotten) missing_.erase(helper);
-    if (request_.without_missing || (missing_.empty() && short_of_copies_.empty())) return std::move(plans_);
+    return {};
+  }
+
+  [[nodiscard]] Result<> check_none_is_missing() const {
+    if (request_.assured.without_missing || (missing_.empty() && short_of_copies_.empty())) return {};
     return fail(
         Code::kConflict,
         "{}, and may hold saved blocks. Give the folder of every helper. If the others have drained or "
@@ -90,7 +105,26 @@ class Planner {
             : fmt::format("the folders of {} are missing", fmt::join(missing_, ", ")));
   }
 
- private:
+  [[nodiscard]] Result<> check_nothing_is_guessed() const {
+    std::vector<std::string> doubts;
+    if (!is_proved_own_ && !strays_.empty()) {
+      doubts.push_back(
+          fmt::format("only names tie the folders to this pool, and another pool may have a {} too",
+                      fmt::join(strays_, " or ")));
+    }
+    if (!may_have_moved_.empty() && !request_.assured.without_missing) {
+      doubts.push_back(
+          fmt::format("the saved blocks of {} may have moved to helpers whose folders are not given",
+                      fmt::join(may_have_moved_, ", ")));
+    }
+    if (doubts.empty() || request_.assured.vouches) return {};
+    return fail(
+        Code::kConflict,
+        "{}. That release left nothing to tell by. Check that these are this pool's folders, and that "
+        "it had no other helper, and then add --vouch",
+        fmt::join(doubts, ", and "));
+  }
+
   // Helpers' ids and runs' names recur in other pools. These numbers are random.
   [[nodiscard]] bool etcd_knows(const RunId& name, const OldCopy& copy) const {
     const auto entry = etcd_.runs.find(name);
@@ -106,8 +140,14 @@ class Planner {
   }
 
   void note_keeper(const RunId& name, const std::vector<OldCopy>& copies, bool is_this_pool) {
-    is_own_pool_ |= is_this_pool && !copies.empty();
+    seems_own_ |= is_this_pool && !copies.empty();
     note_strays(name, copies);
+  }
+
+  Result<Finding> weigh_with(Traces& traces, StoreTraces stored) {
+    traces.store = std::move(stored);
+    is_proved_own_ |= store_knows_a_copy(traces);
+    return weigh(traces);
   }
 
   Result<> add_stored(const RunInfo& info, Traces traces) {
@@ -132,13 +172,13 @@ class Planner {
     if (!closed || *closed) return closed.map([](bool /*closed*/) {});
     Result<StoreTraces> stored = read_store_traces(store_, info, request_.name);
     if (!stored) return fail(stored.error());
-    traces.store = std::move(*stored);
-    Result<Finding> finding = weigh(traces);
+    Result<Finding> finding = weigh_with(traces, std::move(*stored));
     if (!finding) return fail(finding.error().code, "{}: {}", to_string(id), finding.error().message);
     note_keeper(id, traces.copies,
                 finding->kind != Finding::Kind::kForeign && !is_namesake(traces, *finding));
     if (finding->kind == Finding::Kind::kForeign) return {};
     missing_.insert(finding->members.begin(), finding->members.end());
+    if (finding->may_have_moved) may_have_moved_.push_back(to_string(id));
     if (finding->lacks_copies) short_of_copies_.push_back(to_string(id));
     const std::optional<OldEntry>& entry = traces.entry;
     const bool is_closing = entry && entry->closed && entry->ledger.generation + 1 >= finding->generation;
@@ -154,8 +194,7 @@ class Planner {
     if (!sources || !*sources) return sources.map([](const auto& /*none*/) {});
     Result<StoreTraces> stored = read_store_traces(store_, info, request_.name);
     if (!stored) return fail(stored.error());
-    traces.store = std::move(*stored);
-    Result<Finding> finding = weigh(traces);
+    Result<Finding> finding = weigh_with(traces, std::move(*stored));
     if (epoch.parked()) {
       const Result<MergedLedger> parked = read_snapshot(store_, id, epoch.snapshot);
       if (!parked) return fail(parked.error());
@@ -203,7 +242,9 @@ class Planner {
   std::map<HelperId, std::set<ConfigId>> epochs_;
   std::set<HelperId> missing_;
   std::vector<std::string> short_of_copies_;
-  bool is_own_pool_ = false;      // Something ties the folders to it.
+  std::vector<std::string> may_have_moved_;
+  bool is_proved_own_ = false;    // A random number ties the folders to this pool.
+  bool seems_own_ = false;        // A name or a path does.
   std::set<std::string> strays_;  // The runs whose votes would be lost otherwise.
   std::vector<RunPlan> plans_;
 };
@@ -221,7 +262,7 @@ ConfigId id_of_first(const RunId& run, Epoch epoch, const MergedLedger& ledger) 
 Result<std::vector<RunPlan>> plan_migration(Store& store, const Request& request, const OldEtcd& etcd,
                                             FolderContents contents) {
   OldCopies& copies = contents.copies;
-  const Result<std::vector<RunId>> stored = list_run_folders(store);
+  const Result<std::vector<RunId>> stored = upgrade::list_run_folders(store);
   if (!stored) return fail(stored.error());
   for (const RunId& run : *stored) copies.try_emplace({run.name, run.run, uid_of_earlier_run(run)});
   Planner planner(store, request, etcd, std::move(contents.epochs));

@@ -84,30 +84,7 @@ Result<> read_records(Store& store, const RunId& run, const PoolName& pool, Stor
   });
 }
 
-Result<std::vector<std::string>> names_in(Store& store, const std::string& folder) {
-  return store.list(folder).map([](const std::vector<StoreEntry>& entries) {
-    std::vector<std::string> names;
-    for (const StoreEntry& entry : entries) {
-      std::optional<std::string> name = layout::unescape(entry.name);
-      if (name && entry.is_folder) names.push_back(std::move(*name));
-    }
-    return names;
-  });
-}
-
 }  // namespace
-
-Result<std::vector<RunId>> list_run_folders(Store& store) {
-  const Result<std::vector<std::string>> names = names_in(store, "");
-  if (!names) return fail(names.error());
-  std::vector<RunId> all;
-  for (const std::string& name : *names) {
-    const Result<std::vector<std::string>> runs = names_in(store, layout::name_folder(name));
-    if (!runs) return fail(runs.error());
-    for (const std::string& run : *runs) all.push_back({name, run});
-  }
-  return all;
-}
 
 // One release made the intact mark and did not yet count. It claimed a run without recording its members.
 Result<bool> is_always_counted(Store& store, const RunInfo& run) {

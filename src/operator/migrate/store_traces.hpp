@@ -5,9 +5,6 @@
 
 namespace tp::migrate {
 
-// Of every simulation in the store, by name.
-Result<std::vector<RunId>> list_run_folders(Store& store);
-
 // A damaged snapshot counts as empty, and a damaged record as absent.
 // True if the run is too young to have had a configuration without a generation and a sequence.
 Result<bool> is_always_counted(Store& store, const RunInfo& run);

@@ -10,6 +10,15 @@ LedgerState state_of(const StoredSnapshot& stored) {
   return state;
 }
 
+bool store_knows_a_copy(const Traces& traces) {
+  std::set<ConfigId> known;
+  for (const OldRecord& record : traces.store.records) known.insert(record.config.id);
+  for (const auto& [id, next] : traces.store.successors) known.insert({id, next.id});
+  known.erase(ConfigId{});
+  return std::ranges::any_of(traces.copies,
+                             [&](const OldCopy& copy) { return known.contains(copy.config.id); });
+}
+
 Result<Finding> weigh(const Traces& traces) {
   const StoreTraces& store = traces.store;
   std::vector<const OldMembers*> configs;
@@ -22,6 +31,7 @@ Result<Finding> weigh(const Traces& traces) {
   }
   Result<Finding> finding = is_counted ? weigh_counted(traces) : weigh_uncounted(traces);
   if (!finding) return finding;
+  finding->may_have_moved = !is_counted && finding->kind == Finding::Kind::kLive;
   finding->snapshot = store.newest.generation;
   finding->generation = std::max(store.newest.generation, store.aside ? store.aside->generation : 0);
   for (const OldMembers* config : configs)

@@ -45,9 +45,14 @@ struct Finding {
   std::set<HelperId> members;  // The last ones, if they are known, and may be needed.
   std::set<HelperId> holders;  // Those that have a copy of theirs.
   bool lacks_copies = false;   // Then `ledger` may lack saved blocks.
+  // The first two releases could move a ledger and leave no trace of it but on the new members' disks.
+  bool may_have_moved = false;
 };
 
 LedgerState state_of(const StoredSnapshot& stored);
+
+// True if the store has the random id of a copy's configuration, and so is the store that it served.
+bool store_knows_a_copy(const Traces& traces);
 
 // kConflict if copies differ, and nothing shows which are the later.
 Result<Finding> weigh(const Traces& traces);

@@ -60,6 +60,13 @@ Result<StepIndex> oldest_kept(Store& store, const Declaration& declaration, Step
   return published;
 }
 
+// Says what the declaration of a later release does: that the run has had an intact mark.
+std::string gift_note(const RunId& run) { return layout::intact(run) + "-given"; }
+
+Result<bool> has_had_intact_mark(Store& store, const RunInfo& run) {
+  return run.has_intact_mark ? true : has_file(store, gift_note(run.declaration.id));
+}
+
 }  // namespace
 
 Result<std::vector<StepState>> list_steps(Store& store, const RunInfo& run) {
@@ -114,20 +121,32 @@ Result<StepIndex> first_unneeded(Store& store, const Declaration& declaration) {
   });
 }
 
-std::string intact_mark(const RunInfo& run) {
+Result<std::string> intact_mark(Store& store, const RunInfo& run) {
   const RunId& id = run.declaration.id;
-  return run.has_intact_mark ? layout::intact(id) : layout::claim(id, 0);
+  return has_had_intact_mark(store, run).map([&](bool has) {
+    return has ? layout::intact(id) : layout::claim(id, 0);
+  });
+}
+
+Result<> give_intact_mark(Store& store, const RunInfo& run) {
+  const RunId& id = run.declaration.id;
+  const Result<bool> is_due =
+      has_had_intact_mark(store, run).and_then([&](bool has) { return has ? false : is_intact(store, run); });
+  if (is_due != true) return is_due.map([](bool /*is_due*/) {});
+  return store.put(layout::intact(id), {}).and_then([&] { return store.put(gift_note(id), {}); });
 }
 
 Result<std::optional<Buffers>> intact_mark_contents(Store& store, const RunInfo& run) {
-  if (run.has_intact_mark) return Buffers();
+  const Result<bool> has_own = has_had_intact_mark(store, run);
+  if (has_own != false) return has_own.map([](bool /*has*/) { return std::optional(Buffers()); });
   return heir_of_first_claim(store, run.declaration.id).map([](const std::optional<PoolName>& pool) {
     return pool ? std::optional(Buffers{wrap(FileKind::kClaim, *pool)}) : std::nullopt;
   });
 }
 
 Result<bool> is_intact(Store& store, const RunInfo& run) {
-  const Result<bool> marked = has_file(store, intact_mark(run));
+  const Result<bool> marked =
+      intact_mark(store, run).and_then([&](const std::string& key) { return has_file(store, key); });
   if (!marked || *marked) return marked;
   return intact_mark_contents(store, run).map([](const std::optional<Buffers>& mark) { return !mark; });
 }

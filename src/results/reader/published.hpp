@@ -20,8 +20,11 @@ Result<StepIndex> first_unneeded(Store& store, const Declaration& declaration);
 // mark goes, and then the files of its oldest steps. These are the steps that have gone so, with those
 // before them. Either sign alone means nothing.
 Result<StepRange> cleared_steps(Store& store, const RunInfo& run);
-// Earlier releases wrote no such mark, so the run's first claim stands in for it, if that can be spared.
-std::string intact_mark(const RunInfo& run);
+// The first releases wrote no such mark. Until the run is given one, its first claim stands in for it, if
+// that can be spared.
+Result<std::string> intact_mark(Store& store, const RunInfo& run);
+// Does nothing if the run has one, or while steps depend on the absence of that claim.
+Result<> give_intact_mark(Store& store, const RunInfo& run);
 // What the mark holds. Nothing if the run has no file that can serve as one.
 Result<std::optional<Buffers>> intact_mark_contents(Store& store, const RunInfo& run);
 // True if there can be no cleared steps.

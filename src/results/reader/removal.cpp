@@ -140,8 +140,9 @@ Result<> write_tombstones(const Run& run, const StepRange& steps, Resends resend
 }
 
 Result<> remove_intact_mark(const Run& run) {
-  const std::string key = intact_mark(run.info());
-  return run.store().remove(key).and_then([&] { return run.store().sync(folder_of(key)); });
+  return intact_mark(run.store(), run.info()).and_then([&](const std::string& key) {
+    return run.store().remove(key).and_then([&] { return run.store().sync(folder_of(key)); });
+  });
 }
 
 // For a run of an earlier release that has no mark to spare, in a full store. A step reads as damaged until
@@ -178,7 +179,8 @@ Result<> restore_intact_mark(const Run& run) {
                           [&](const auto& item) { return cleared->has(item.first) && item.second > 0; }))
     return {};
   return intact_mark_contents(store, run.info()).and_then([&](const std::optional<Buffers>& mark) {
-    return mark ? store.create(intact_mark(run.info()), *mark).map([](bool /*created*/) {}) : Result<>();
+    const auto create = [&](const std::string& key) { return store.create(key, *mark); };
+    return mark ? intact_mark(store, run.info()).and_then(create).map([](bool /*created*/) {}) : Result<>();
   });
 }
 

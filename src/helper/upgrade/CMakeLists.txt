@@ -1,0 +1,1 @@
+tidepool_module(upgrade tp_ledger tp_reader)
