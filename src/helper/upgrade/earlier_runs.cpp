@@ -56,7 +56,7 @@ Result<> mark_manifests(RunFolder& folder, const RunInfo& run) {
 Result<> fill_closing(RunFolder& folder) {
   const RunId& run = folder.run();
   return folder.read_all(layout::closed(run)).and_then([&](const Buffer& mark) -> Result<> {
-    if (mark.size() > 0) return {};
+    if (!mark.empty()) return {};
     return read_newest_snapshot(folder, run).and_then([&](const StoredSnapshot& last) -> Result<> {
       if (last.generation == 0) return {};
       return mark_closed(folder.whole_store(), run, {last.generation, last.snapshot.published});
