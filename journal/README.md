@@ -182,6 +182,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Scale before the uplink](scale-with-turns.md). **Superseded** by [send-path](send-path.md).
 - [A run's folder belongs to its uid](run-folder.md). **Partly superseded** by [one-layout](one-layout.md): nesting, and marks of used names.
 - [One uid, one history: the layout of a store](one-layout.md)
+- [Marking the runs of earlier releases, once](upgrade-once.md)
 - [The ledger's chain lies apart from the run's folder](chain-apart-from-the-folder.md)
 - [Telling an old copy of the store, and a lost marker](counts-in-the-store.md)
 - [A second check against the promises](second-check.md)
