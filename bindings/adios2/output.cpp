@@ -50,10 +50,7 @@ bool joins_files(const Settings& settings) { return settings.name && !settings.f
 tidepool::Simulation open_own_run(const tidepool::Pool& pool, const Settings& settings,
                                   const Opening& opening, bool appends) {
   const std::string name = settings.simulation(opening.path);
-  std::vector<std::string> words{"Write"};
-  if (joins_files(settings)) words.push_back(note_on(opening.path));
-  const tidepool::Attributes mode{
-      {kModeAttribute, words.size() > 1 ? tidepool::Attribute(words) : tidepool::Attribute(words[0])}};
+  const tidepool::Attributes mode{{kModeAttribute, tidepool::Attribute(std::string("Write"))}};
   const std::vector<tidepool_attribute> attributes = tidepool::detail::c_attributes(mode);
   const tidepool_declaration declaration{.struct_size = sizeof(tidepool_declaration),
                                          .name = name.c_str(),
@@ -76,10 +73,10 @@ int64_t first_step(const tidepool::Simulation& simulation, const Settings& setti
     tidepool::check(tidepool_engine_follow(simulation.handle(), &number));
     return settings.kept_of(number);
   }
-  if (!appends && joins_files(settings)) {
-    tidepool::check(tidepool_engine_find_step(simulation.handle(), kNotesField, kFileNote,
-                                              note_on(opening.path).c_str(), kModeAttribute, &number));
-  }
+  if (!appends && joins_files(settings))
+    tidepool::check(tidepool_engine_find_file(simulation.handle(), note_on(opening.path).c_str(), &number));
+  // No step of this run can be published without its rank 0.
+  if (opening.rank == 0) tidepool::check(tidepool_engine_supersede(simulation.handle()));
   return number;
 }
 
@@ -93,13 +90,13 @@ void open_run(Output::History& history, const Settings& settings, const Opening&
   }
   const tidepool::Pool pool(settings.pool, {.open_timeout = settings.open_timeout_s});
   const tidepool::Simulation simulation = open_own_run(pool, settings, opening, appends);
+  if (!settings.finishes) tidepool::check(tidepool_engine_leave_open(simulation.handle()));
   history.next_step = first_step(simulation, settings, opening, appends);
   history.connection = {pool, simulation};
 }
 
 // Whether the run that Close has left open can take the steps of this opening.
 bool goes_on(const Output::History& history, const Settings& settings, const Opening& opening, bool appends) {
-  constexpr double kPatienceS = 2;  // A run that is open goes on without the store.
   if (opening.members != history.opening.members) return false;
   tidepool_sim* const sim = history.connection->simulation.handle();
   bool is_open = false;
@@ -108,7 +105,7 @@ bool goes_on(const Output::History& history, const Settings& settings, const Ope
   if (settings.kept_of(history.next_step) < history.next_step) return false;
   // One that has written the file anew has closed nothing.
   bool is_superseded = false;
-  tidepool::check(tidepool_engine_is_superseded(sim, kPatienceS, &is_superseded));
+  tidepool::check(tidepool_engine_is_superseded(sim, &is_superseded));
   return !is_superseded;
 }
 

@@ -11,9 +11,10 @@ namespace tp::adios {
 // A scalar with the version of this format. Its attributes are the notes.
 constexpr const char* kNotesField = "adios2";
 constexpr uint8_t kFormatVersion = 1;
-// The note that has the path of the step's file, as it was given.
+// The note that has the path of the step's file, as it was given. The pool knows it too: see
+// common/store/run_notes.hpp.
 constexpr const char* kFileNote = "file";
-// In the declaration of a run that writes its file anew. If it joins files, this lists its first too.
+// In the declaration of a run that writes its file anew.
 constexpr const char* kModeAttribute = "adios2_mode";
 
 // The cells of a local or a joined array are the rows "NAME/local" or "NAME/joined". The table "NAME.blocks"

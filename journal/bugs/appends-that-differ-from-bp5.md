@@ -16,5 +16,18 @@ A first fix asked the store instead, and so missed another program's append whil
 
 **Tests.** `test_appending_keeps_another_program_s_steps`, `test_a_run_that_is_left_open_drops_the_steps_that_it_is_told_to` and `test_an_append_waits_for_the_store_if_another_program_has_appended`.
 
-**Left.** A program that writes the file anew closes nothing, so only the store knows of it. If the store does not answer in 2 s, the open run goes on, as sends do in an outage. Its steps are then superseded, and read only through their run.
-A fix needs a note in the older run's ledger that stops no writer. `test_an_append_waits_for_the_store_if_another_program_has_rewritten_the_file` is expected to fail.
+## A file that is written anew in an outage
+
+A program that writes the file anew closes nothing, so only the store knew of it. If the store did not answer in 2 s, the open run went on, and its steps were superseded.
+
+**Fix.** Rank 0 of the new run leaves a note in the ledger of each open run before it. The note is a visit in the roster, which members sync and handovers carry, and which stops no writer. An append that finds it waits for the store.
+An idle run loses its roster, and takes no note. So each appender leaves a note of its own before it asks the store, and goes on in an outage only while that is still there.
+
+| Rejected | Why |
+|---|---|
+| Always wait for the store | A code that appends each step would stop in an outage, while sends go on. |
+| Ask etcd for a later run | A finished run leaves it at once. |
+
+Each `Open` for writing now costs its rank 0 a listing of the simulation's runs, as an append does. A run of another pool, or one that is not ADIOS2's, leaves no note. It supersedes the open run's later steps, as any newer run does those of a job that is still writing.
+
+**Tests.** `test_an_append_waits_for_the_store_if_another_program_has_rewritten_the_file` and the one after it.

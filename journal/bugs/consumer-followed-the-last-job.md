@@ -4,9 +4,10 @@
 
 **Cause.** `wait(name)` gave the newest run as soon as there was any.
 
-**Fix.** A reader that is part of a job waits for that job's run. It knows that by its name, or by the job's notes if a program has chosen the name. C, C++ and Fortran have the same wait.
+**Fix.** A reader that is part of a job waits for that job's run. It knows that by its name, or by a note that the job's writers leave in the run: an empty file with the key of their `tidepool run`, or of their batch job. C, C++ and Fortran have the same wait.
 
-In a batch job without `tidepool run`, a name need not show its job, as with Open MPI 4 on several machines or a name that the program gives. Such a run counts if it began after the batch job did.
+A first fix went by the notes in the folder of `tidepool run`, and in a batch job by runs' names and times. Those notes reach only one machine, and `--exec` has none, so a consumer waited in vain for a run that its producer had named.
+And of two batch jobs at once whose runs' names showed neither, a consumer took the newer run.
 
 | Rejected | Why |
 |---|---|
@@ -14,12 +15,21 @@ In a batch job without `tidepool run`, a name need not show its job, as with Ope
 | Take another batch job's run while it is open, so that a consumer may have a job to itself | This was built first. A job that was killed a moment ago looks the same, and was followed for ever. |
 | With `TIDEPOOL_RUN`, also take a run that began after the reader | This too. In a sweep it took a neighbour's run. |
 | Never take a finished run | A quick producer may have finished, and a program in no job follows finished runs on purpose. |
+| The job's key in the declaration | A second job may go on with a named run. |
+| `open` waits for the note | It would add a write of the store to the first stall. A rank sends it in the background, and `close` waits for it until 3 s after the `open`. |
 | The same rule for ADIOS2 readers | As with BP5, a job that opens a file for reading wants the one that is there, such as an earlier job's checkpoint. |
 
-**Left.** The notes reach only the machine of `tidepool run`, and `--exec` has none. A run that a program names is then not found.
-And of two batch jobs at once whose runs' names show neither, a consumer takes the newer run, though each producer knows its job. For both, a fix would store the job's token with the run.
+## What has no fix
 
-**No fix** exists for two processes that share no job. A consumer that finds a finished run sees the same store and the same environment whether or not someone is about to start a producer.
+Two processes that share no job. Take two scripts, after Monday's run has finished:
+
+| Script | The right answer |
+|---|---|
+| `./consumer` | Monday's run. The manual has always let `wait` give a finished run, as for a quick producer, or for a run of windows that is read afterwards |
+| `./consumer & sleep 60; ./producer` | Tuesday's run |
+
+For a minute the consumer sees the same store, variables and processes in both. The delay can be any. So to wait or to refuse breaks the first, and to answer is wrong in the second.
+The default keeps the first working, and is not silent in the second: if the run began before the consumer and is not open, the wait names it on standard error, with the remedy.
 
 | Tried against that | Why it fails |
 |---|---|

@@ -5,5 +5,4 @@ The author of the ledger's chains and an independent tester saw these. None has 
 | Fault | What is known |
 |---|---|
 | Pools that run under two Unix accounts cannot pass a run on | `.ledgers/UID` has mode 0700 |
-| A copy that is restored under another run's name ties with its original | The name that sorts last then counts as the newest run |
 | `ls` showed 0 B for a run that had just been replaced | Seen once, and not traced |

@@ -5,10 +5,15 @@ A restart at file 3 then began at the old file 3, and so took the second job's f
 
 **Cause.** Only a step knew its path, so a deleted step's path looked new. And of two steps with one path, the older counted.
 
-**Fix.** A run declares its first path, and a declaration stays when its steps go. The search takes the newest run first, since that wrote the file last.
-The path is a second entry of `adios2_mode`. A new attribute would have hidden a program's own of that name in stored runs.
+**Fix.** Before a step with a new path is published, its assembler leaves an empty file whose name has the step's index and the path's checksum. No deletion removes it.
+The search lists those files, newest run first, since that wrote the path last. It used to read every step's attributes.
 
-**Left.** A restart at a deleted file that began no run is appended, so the timeline keeps the earlier job's later files before it. Replacing all would hide files that a restart at a new path must keep.
-A fix would keep the paths of deleted steps, as their digests are kept.
+| Rejected | Why |
+|---|---|
+| A run declares its first path | This was built first. A restart at any other deleted file was still appended. |
+| Keep the path when its step is deleted, as with digests | Steps are also deleted from a store that takes no write. |
+| Replace all if the path is unknown and steps are deleted | That hides files which a restart at a new path must keep. |
 
-**Tests.** `tests/adios2/test_file_for_each_step.py`, in which `test_a_restart_at_a_deleted_file_replaces_the_later_ones` is expected to fail.
+**Cost.** One more empty file for each step that begins a file.
+
+**Tests.** `tests/adios2/test_file_for_each_step.py`.

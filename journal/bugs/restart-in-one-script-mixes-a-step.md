@@ -30,7 +30,11 @@ That promise is now `--share`'s alone. By default [each launch has its own run](
 `test_a_script_that_restarts_its_solver_mixes_no_step` and `test_two_launches_of_one_job_share_no_step` pass.
 
 A tester mixed a step with `bash -c 'first; second'`. Bash becomes its last command, whose process had therefore begun before the first. Each writer now also notes which programs its ancestors run,
-and a program began no earlier than its process was last seen running another (`test_nor_does_one_whose_shell_becomes_the_second_attempt`).
+and a program began no earlier than its process was last seen running another (`test_a_shell_that_becomes_the_second_attempt_mixes_no_step`).
+
+A rank's own script could still restart a solver that had failed before it opened the run. That was taken to have no fix, but a solver that is linked with the library runs its code before `main`.
+A scripted rank's program now leaves an empty file as it loads the library, and removes it when it opens a run or exits with 0. The number of dead programs' files is part of the key. So attempts of different number get different runs, and the check fails the job.
+A refusal after any failure was rejected: a look for a checkpoint may fail in every rank. The price is a job in which only some ranks retry their start, which now fails loudly unless it has `--share` (`test_scripts_of_ranks_that_restart_their_solver_mix_no_step`).
 
 ## What has no fix
 
@@ -40,7 +44,7 @@ In each row a correct job gives the library, `tidepool run` and the pool the sam
 | The two simulations are | The correct job |
 |---|---|
 | In one program, which restarts in place | The program connects once for each output |
-| Started in turn by each rank's script, under `tidepool run` | Rank 1's script runs a tool that fails, and then the solver. A program that dies before it loads the library leaves no trace |
+| Started in turn by each rank's script, under `tidepool run`, if rank 1's first never loaded the library, or exited with 0 and had opened nothing | Rank 1's script runs a tool, and then the solver |
 | Plain processes of one `tidepool run` that live at the same time, or on other machines, whose clocks and processes cannot be compared | They are the ranks of one simulation |
 | Launches of MPICH on several machines, in one job, that get the same port | They are two machines of one launch |
 
@@ -49,4 +53,15 @@ Without `tidepool run`, the second row is refused and the third has a run for ea
 The fourth row was first thought to need a range of one port. A tester showed that MPICH takes the first free port of any range, and mixed a step in a Slurm job with no `tidepool run`.
 Such a launch is now refused there (`test_without_tidepool_run_a_range_of_ports_is_refused_on_several_machines`). With no range the kernel picks the port, which can recur by chance.
 
-`test_scripts_of_ranks_that_restart_their_solver_mix_no_step` is expected to fail.
+| Tried against the rows | Why it fails |
+|---|---|
+| Count a rank's connections | A rank with no cells in some output does not connect for it, and a slow rank's first connection looks like a restarted one's |
+| Count the children that a rank's script has waited for, by their page faults in `/proc` | `hostname` in rank 0's script counts too |
+| Let the pool time processes on other machines, and refuse one that began after a writer had ended | A launcher may start one machine's rank after another's quick rank has ended. Ranks never wait for each other |
+| Have `tidepool run` keep the first launch's port taken | It cannot bind while that launch listens, and afterwards it races with the next |
+| Refuse MPICH with a range of ports under `tidepool run` too | That refuses every single launch at such a site, and `--share`, their only remedy, has no seats and so mixes more |
+
+A refusal of any row would refuse its correct job, which follows the manual, while the manual rules out each of the four mistakes. What can be told apart is refused or kept apart by default.
+A mixed step also needs the first attempt's rank to be absent from the start. If the second attempt's other ranks then come, they are refused, and the job fails.
+
+`test_a_solver_that_fails_before_it_loads_the_library_mixes_no_step_with_its_restart` is expected to fail.

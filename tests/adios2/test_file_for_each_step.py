@@ -3,7 +3,6 @@
 import pytest
 
 import tidepool
-from open_bugs.expecting import expect, open_bug
 from support.adios2_site import WRITE, values_in
 
 
@@ -49,9 +48,23 @@ def test_a_restart_begins_at_the_latest_job_s_copy_of_its_file(site):
     assert timeline_after_job(site, "twice", 2, [2, 3]) == [0, 2, 11, 22, 23]
 
 
-@open_bug("a deleted step's path goes with it")
 def test_a_restart_at_a_deleted_file_replaces_the_later_ones(site):
     timeline_after_job(site, "gone", 0, [0, 1, 2])
     site.pool.run("rm", "gone", "--before", 2)
-    values = timeline_after_job(site, "gone", 1, [1, 2])
-    expect(values == [11, 12], f"the timeline has {values}")
+    assert timeline_after_job(site, "gone", 1, [1, 2]) == [11, 12]
+
+
+def test_so_does_one_at_a_file_of_a_deleted_run(site):
+    timeline_after_job(site, "all-gone", 0, [0, 1, 2])
+    first = tidepool.results(site.pool.store)["all-gone"].run
+    timeline_after_job(site, "all-gone", 1, [3, 4])
+    site.pool.run("rm", "all-gone", "--run", first, "--all")
+    assert timeline_after_job(site, "all-gone", 2, [1]) == [21]
+    assert tidepool.results(site.pool.store).timeline("all-gone").steps() == [1]
+
+
+def test_a_new_file_follows_steps_that_are_all_deleted(site):
+    timeline_after_job(site, "bare", 0, [0, 1])
+    site.pool.run("rm", "bare", "--before", 2)
+    timeline_after_job(site, "bare", 1, [2])
+    assert tidepool.results(site.pool.store).timeline("bare").steps() == [2]

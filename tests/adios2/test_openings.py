@@ -1,13 +1,14 @@
 """Files that are opened again and again: by other programs, other ranks, and readers."""
 
 import random
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 import tidepool
 from faults.rig.network import namespaces_unavailable
-from open_bugs.expecting import expect, open_bug
 from support.adios2_site import WRITE, values_in
 from support.build import TIDEPOOL
 from support.layout import RunPattern
@@ -233,10 +234,23 @@ def test_an_append_waits_for_the_store_if_another_program_has_appended(site, mak
     assert values_in(site, "f", 2) == [0, 1, 9]
 
 
-@open_bug("only the store knows of a run that has written the file anew")
 def test_an_append_waits_for_the_store_if_another_program_has_rewritten_the_file(site, make_pool):
     append_in_an_outage(site, make_pool(3), "other({'Finish': 'true'}, 'f', 'w', 1)", seconds=6)
-    expect(len(tidepool.results(site.pool.store).runs("f")) == 3, "the step went into a superseded run")
+    assert values_in(site, "f", 1) == [1, 9]
+    assert len(tidepool.results(site.pool.store).runs("f")) == 3
+
+
+def test_also_if_its_pool_was_restarted_in_between(site, make_pool):
+    """That ends the notes in the run's ledger."""
+    pool = make_pool(3)
+    wake = (f"import tidepool; first = tidepool.results('{pool.store}').runs('f')[0]; "
+            f"tidepool.connect('{pool.file}').open('f', first.run, writer=0, writers=1, "
+            "attributes=first.attributes)")
+    commands = ([TIDEPOOL, "down", pool.dir], [TIDEPOOL, "up", pool.dir],
+                ["env", f"PYTHONPATH={Path(tidepool.__file__).parents[1]}", sys.executable, "-c", wake])
+    restart = "; ".join(f"subprocess.run({list(map(str, words))}, check=True)" for words in commands)
+    append_in_an_outage(site, pool, f"other({{'Finish': 'true'}}, 'f', 'w', 1); {restart}", seconds=6)
+    assert values_in(site, "f", 1) == [1, 9]
 
 
 def test_a_run_that_is_left_open_follows_a_program_that_has_rewritten_its_file(site):

@@ -28,11 +28,12 @@ def expect_no_mixed_step(pool, name):
             expect(len(set(values)) == 1, f"step {number} of {each.run} holds {values}")
 
 
-@open_bug("the pool hears the same as from a job whose ranks each run one program")
-def test_scripts_of_ranks_that_restart_their_solver_mix_no_step(shared_pool):
-    """Rank 1's first program dies before it opens the run, and rank 0's script does not try again."""
-    first, second = (shlex.join(command(shared_pool, "restarted", text)) for text in (
-        "rank and os._exit(1)\nstart(2); put([0], rank, value=1)", "start(2); put([0], rank, value=2)"))
+@open_bug("a program that has not loaded the library looks like any tool of a rank's script")
+def test_a_solver_that_fails_before_it_loads_the_library_mixes_no_step_with_its_restart(shared_pool):
+    """That is rank 1's first program. Rank 0's script does not try again."""
+    first, second = (shlex.join(command(shared_pool, "restarted", f"start(2); put([0], rank, value={value})",
+                                        first=before))
+                     for value, before in [(1, "import os; os.environ['PMI_RANK'] == '1' and exit(1)"), (2, "")])
     run_program(*judged(MPICH), "-n", 2, "sh", "-c", f"{first} || {second}", env=environment(), check=False)
     expect_no_mixed_step(shared_pool, "restarted")
 

@@ -83,23 +83,51 @@ def test_a_consumer_in_no_job_waits_for_a_producer_that_has_yet_to_begin(shared_
     expect(done.stdout == "tuesday\n", done.stderr)
 
 
-@open_bug("a run does not say which batch job has written it")
-def test_a_consumer_passes_over_a_run_that_a_neighbouring_batch_job_has_named(shared_pool, monkeypatch):
+@pytest.mark.parametrize("variable", ["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID"])
+def test_a_consumer_passes_over_a_run_that_a_neighbouring_batch_job_has_named(shared_pool, monkeypatch,
+                                                                              variable):
     monkeypatch.delenv("TIDEPOOL_RUN")
     monkeypatch.setenv("SLURM_JOB_START_TIME", "1")
+    name, results = f"beside {variable}", tidepool.results(shared_pool.store)
     for job in "41", "42":
+        monkeypatch.setenv(variable, job)
+        with pytest.raises(TimeoutError):
+            results.wait(name, timeout=0)
+        run_program(sys.executable, "-c", PRODUCER, shared_pool.dir, name, job, f"case-{job}")
+    monkeypatch.setenv(variable, "41")
+    assert results.wait(name, timeout=0).run == "case-41"
+
+
+def test_a_job_that_goes_on_with_a_run_has_it_and_its_windows_too(shared_pool, monkeypatch):
+    monkeypatch.delenv("TIDEPOOL_RUN")
+    writer = """import sys, numpy, tidepool
+with tidepool.connect(sys.argv[1]).open("resumed", "case", writer=0, writers=1).step(int(sys.argv[2])) as step:
+    step.put("u", numpy.ones(2), mean_over=2)"""
+    results = tidepool.results(shared_pool.store)
+    for job in "51", "52":
         monkeypatch.setenv("SLURM_JOB_ID", job)
-        run_program(sys.executable, "-c", PRODUCER, shared_pool.dir, "neighbours", job, f"case-{job}")
-    monkeypatch.setenv("SLURM_JOB_ID", "41")
-    run = tidepool.results(shared_pool.store).wait("neighbours", timeout=0).run
-    expect(run == "case-41", f"job 41 got {run}")
+        run_program(sys.executable, "-c", writer, shared_pool.file, job)
+    assert results.wait("resumed", timeout=0).run == results.wait("resumed.over2", timeout=60).run == "case"
+    monkeypatch.setenv("SLURM_JOB_ID", "53")
+    with pytest.raises(TimeoutError, match="this job has opened no run"):
+        results.wait("resumed.over2", timeout=0)
 
 
-@open_bug("only the job's notes have that name, and no process is left to keep them")
-def test_a_consumer_finds_a_run_that_its_producer_has_named_under_exec(shared_pool):
-    look = "import sys, tidepool; print(tidepool.results(sys.argv[1]).wait('exec', timeout=0).run)"
-    script = '"$0" -c "$1" "$3" exec tuesday mine && echo written && "$0" -c "$2" "$3"'
-    done = run_program(TIDEPOOL, "run", "--exec", "--", "sh", "-c", script, sys.executable, PRODUCER, look,
-                       shared_pool.dir, check=False)
-    assert done.stdout.startswith("written")
-    expect(done.stdout == "written\nmine\n", done.stderr)
+@pytest.mark.parametrize("name, options, elsewhere", [("exec", ["--exec"], ""),
+                                                      ("far", [], "TIDEPOOL_JOB_NOTES=/absent")])
+def test_a_consumer_finds_a_run_that_its_producer_has_named(shared_pool, name, options, elsewhere):
+    look = "import sys, tidepool; print(tidepool.results(sys.argv[1]).wait(sys.argv[2], timeout=0).run)"
+    script = f'{elsewhere} "$0" -c "$1" "$3" "$4" tuesday "$5" && "$0" -c "$2" "$3" "$4"'
+    for run in "mine", "another":
+        done = run_program(TIDEPOOL, "run", *options, "--", "sh", "-c", script, sys.executable, PRODUCER, look,
+                           shared_pool.dir, name, run)
+        assert done.stdout == f"{run}\n"
+
+
+def test_a_consumer_in_no_job_is_told_if_its_run_was_over_before_it_began(shared_pool, monkeypatch):
+    monkeypatch.delenv("TIDEPOOL_RUN")
+    consumer = sys.executable, "-c", CONSUMER, shared_pool.dir, "told", "producer"
+    quick = run_program(*consumer, sys.executable, "-c", PRODUCER, shared_pool.dir, "told", "monday")
+    assert (quick.stdout, quick.stderr) == ("monday\n", "")
+    late = run_program(*consumer, "true")
+    assert late.stdout == "monday\n" and "began before this program and is finished" in late.stderr

@@ -89,6 +89,17 @@ def test_a_copy_can_get_another_name_beside_its_original(pool, backup):
     assert values(pool) == {number: [10 + number] * 2 for number in range(5)}
 
 
+def test_a_copy_beside_its_original_is_the_newest_only_once_that_is_deleted(pool, backup):
+    results = tidepool.results(pool.store)
+    for run in "z", "zz", "z":
+        pool.run("restore", "jet", "--from", backup, "--run", run)
+    assert [name for name in names(pool) if "~" not in name] == ["zz", "z", "r"]
+    assert results.timeline("jet").steps() == [0, 1, 2, 3]
+    pool.up().run("close", "jet", "--run", "r")
+    pool.run("rm", "jet", "--run", "r", "--all")
+    assert results["jet"].run == "z" and results.timeline("jet").steps() == [0, 1]
+
+
 def test_a_copy_that_lacks_anything_is_refused_and_changes_nothing(pool, backup):
     [folder] = backup.glob("*/steps/..")
     before = files_in(pool.store / "jet")
@@ -137,6 +148,12 @@ def write_means(pool, steps, first, finish=False):
 
 def means(run):
     return [run[number]["u_mean"][0] for number in run.steps()]
+
+
+def test_the_windows_of_a_copy_come_before_its_original_s(pool, tmp_path):
+    write_means(pool, range(2), 0)
+    pool.run("restore", "sea", "--from", shutil.copytree(pool.store / "sea/a", tmp_path / "copy"), "--run", "b")
+    assert names(pool, "sea.over2") == ["b", "a"]
 
 
 def test_a_restored_run_has_its_own_windows_and_gets_the_later_ones(pool, tmp_path):

@@ -1,4 +1,5 @@
-// How a job that appends learns where its simulation has got to, with no need to read the store.
+// How a job that appends learns where its simulation has got to, with no need to read the store, and how a
+// job tells its consumers which run it writes.
 #pragma once
 
 #include "common/format/run_id.hpp"
@@ -24,24 +25,31 @@ struct ListRunEnds {
   MSGPACK_DEFINE(name, before)
 };
 
-// To any helper: the first step, in the timeline of the runs before one, in which a field has a given text as
-// an attribute. Of several runs with such a step, the newest counts. A deleted step has no attributes, so a
-// run may declare its first step's text too.
-struct FindMarkedStep {
+// To any helper: the first step, in the timeline of the runs before one, that came from an ADIOS2 file. Of
+// several runs with such a step, the newest counts. Deleted steps count too.
+struct FindFile {
   static constexpr uint16_t kType = 161;
   struct Reply {
     std::optional<int64_t> number;
-    bool is_last_marked = false;  // If there is none: the timeline's last step has some such text.
-    MSGPACK_DEFINE(number, is_last_marked)
+    bool has_paths = false;  // If there is none: the timeline's last run notes the paths of its files.
+    MSGPACK_DEFINE(number, has_paths)
   };
   std::string name;
   std::string before;
-  std::string field;
-  std::string attribute;
-  std::string text;
-  std::string declared;  // The run's attribute that may list the text.
-  auto operator<=>(const FindMarkedStep&) const = default;
-  MSGPACK_DEFINE(name, before, field, attribute, text, declared)
+  std::string path;
+  auto operator<=>(const FindFile&) const = default;
+  MSGPACK_DEFINE(name, before, path)
+};
+
+// To any helper, which goes on trying to store the note. It answers at once, since a late answer would have
+// it taken for faulty.
+struct NoteJob {
+  static constexpr uint16_t kType = 162;
+  using Reply = bool;  // The store has it.
+  RunId run;
+  uint64_t job = 0;
+  auto operator<=>(const NoteJob&) const = default;
+  MSGPACK_DEFINE(run, job)
 };
 
 }  // namespace tp

@@ -4,6 +4,7 @@
 #include "common/format/missing_value.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/results.hpp"
+#include "common/store/run_order.hpp"
 
 namespace tp {
 namespace {
@@ -427,8 +428,7 @@ Result<std::vector<RunInfo>> list_runs(Store& store, const std::string& name) {
   });
   if (!read) return fail(read.error());
   for (std::vector<RunInfo>& some : found) std::ranges::move(some, std::back_inserter(runs));
-  std::ranges::stable_sort(runs, {}, &RunInfo::sequence);
-  return runs;
+  return sort_by_age(store, runs).map([&] { return std::move(runs); });
 }
 
 Result<RunInfo> find_listed_run(Store& store, const RunId& name) {

@@ -5,6 +5,7 @@
 #include "common/base/fork_lock.hpp"
 #include "common/format/layout.hpp"
 #include "common/store/results.hpp"
+#include "common/store/run_notes.hpp"
 #include "common/store/step_numbers.hpp"
 
 namespace tp {
@@ -144,6 +145,10 @@ Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const S
   changes.earlier.resize(std::min<size_t>(changes.earlier.size(), 1));
   changes.entries = changes_among(given, std::move(held));
   if (changes.entries.empty()) return {};
+  if (!are_all && changes.entries.contains({kFieldOfPath, kAttributeOfPath})) {
+    const Result<> noted = note_path(store, run, step, given.at(kFieldOfPath).at(kAttributeOfPath).text);
+    if (!noted) return noted;
+  }
   ValueFiles values;
   set_long_values_apart(run, step, changes.entries, values);
   // Each layer is over twice as large as the next. So they are few, and a small change rewrites little.

@@ -18,17 +18,21 @@ TIDEPOOL_API tidepool_status tidepool_engine_open(tidepool_pool* pool,
 // same.
 TIDEPOOL_API tidepool_status tidepool_engine_follow(tidepool_sim* sim, int64_t* number);
 
-// The first of those steps in which the field's attribute has this text, in the newest run that has one, or
-// the first of a run whose attribute `declared` lists it. With none, it follows them as above, unless their
-// last step has no such attribute at all: the number is then 0.
-TIDEPOOL_API tidepool_status tidepool_engine_find_step(tidepool_sim* sim, const char* field,
-                                                       const char* attribute, const char* text,
-                                                       const char* declared, int64_t* number);
+// The first of those steps that came from this path, in the newest run that has one. With none, it follows
+// them as above, unless the last of them notes no paths at all: the number is then 0.
+TIDEPOOL_API tidepool_status tidepool_engine_find_file(tidepool_sim* sim, const char* path, int64_t* number);
+
+// For one writer of a run that may replace steps of those before it. It stops none of their writers, but
+// tells the ledgers of the open ones.
+TIDEPOOL_API tidepool_status tidepool_engine_supersede(tidepool_sim* sim);
+
+// For each writer of a run that may take later appends. It lets those go on while the store is down.
+TIDEPOOL_API tidepool_status tidepool_engine_leave_open(tidepool_sim* sim);
 
 // Whether the run takes further steps. It asks only the run's ledger, for as long as that takes.
 TIDEPOOL_API tidepool_status tidepool_engine_is_open(tidepool_sim* sim, bool* is_open);
 
-// Whether a later run has published a step, or may yet. False if the store does not tell within `seconds`.
-TIDEPOOL_API tidepool_status tidepool_engine_is_superseded(tidepool_sim* sim, double seconds,
-                                                           bool* is_superseded);
+// Whether a later run has published a step, or may yet. It waits for the store only if the run's ledger
+// cannot rule that out.
+TIDEPOOL_API tidepool_status tidepool_engine_is_superseded(tidepool_sim* sim, bool* is_superseded);
 }

@@ -1,18 +1,26 @@
 // A consumer that is started with its producer may be ready first. The newest run is then the previous job's.
-// So a reader that is part of a job waits for that job's run, which it knows by its name.
+// So a reader that is part of a job waits for that job's run, which it knows by its name or by the note
+// that the job has left in it.
 #include "front/capi/reading_jobs.hpp"
 
+#include <ranges>
 #include <set>
 #include <thread>
 
 #include "common/base/fork_lock.hpp"
+#include "common/store/run_notes.hpp"
+#include "common/store/window_receipts.hpp"
 #include "front/capi/reading.hpp"
 #include "rank/launch/launcher.hpp"
+#include "rank/writer/notice.hpp"
 
 namespace tp::capi {
 namespace {
 
 constexpr std::chrono::milliseconds kRunLookPeriod{50};
+
+// NOLINTNEXTLINE(cert-err58-cpp)
+const std::chrono::system_clock::time_point kLoaded = std::chrono::system_clock::now();
 
 // Guarded by fork_lock(). It is never freed, since a thread may open a run while the process exits.
 std::set<RunId>& own_runs() {
@@ -33,17 +41,29 @@ bool is_of_this_process(const Run& run) {
                              [&](const RunId& opened) { return is_or_has_windows_of(run.id(), opened); });
 }
 
-template <class Test>
-std::optional<Run> newest_of(const std::vector<Run>& runs, const Test& test) {
-  const auto found = std::find_if(runs.rbegin(), runs.rend(), test);
-  return found == runs.rend() ? std::nullopt : std::optional(*found);
+// A run's windows are of its jobs.
+Result<bool> is_of_job(const Run& run, uint64_t job) {
+  Store& store = run.store().whole_store();
+  if (!is_name_of_windows(run.id().name) || !run.declaration().attributes.contains(kFirstWindowAttribute))
+    return has_job(store, run.id(), job);
+  const Result<std::optional<RunId>> source = find_source_of_windows(store, run.id());
+  if (!source) return source.error().code == Code::kDenied ? Result<bool>(false) : fail(source.error());
+  return *source ? has_job(store, **source, job) : false;
 }
 
-tl::unexpected<Error> of_another_job(const Run& newest) {
-  return fail(
-      Code::kNotFound,
-      "this job has opened no run of '{}'. The newest is '{}': if that is meant, open it without waiting",
-      newest.id().name, newest.id().run);
+// Nothing tells a reader of yesterday's results from a consumer whose producer has yet to begin. To refuse
+// would break the first, so both are told. A run's sequence is about the time of its declaration.
+void remark_if_over(const Run& run) {
+  if (std::chrono::milliseconds(run.info().sequence) >= kLoaded.time_since_epoch() || is_of_this_process(run))
+    return;
+  const RunState state = run.state().value_or(RunState::kOpen);
+  if (state == RunState::kOpen) return;
+  print_notice(
+      fmt::format(
+          "the wait for '{}' gives the run '{}', which began before this program and is {}. To wait for "
+          "a new run, start its producer and this program under one `tidepool run`",
+          run.id().name, run.id().run, name_of(state))
+          .c_str());
 }
 
 Result<Run> run_of_job(const std::vector<Run>& runs, const Surroundings& surroundings) {
@@ -54,31 +74,22 @@ Result<Run> run_of_job(const std::vector<Run>& runs, const Surroundings& surroun
     if (name == job->name) name.clear();
     job.reset();
   }
-  if (!name.empty()) {
-    // Those that its programs have named themselves.
-    const std::vector<OpenedRun> noted = job ? runs_opened_by_job(surroundings) : std::vector<OpenedRun>();
-    const std::optional<Run> own = newest_of(runs, [&](const Run& run) {
-      const auto is_noted = [&](const OpenedRun& opened) {
-        return is_or_has_windows_of(run.id(), opened.run);
-      };
-      return run.id().run == name || is_with_key(run.id().run, name) || is_of_this_process(run) ||
-             std::ranges::any_of(noted, is_noted);
-    });
-    return own ? Result<Run>(*own) : of_another_job(runs.back());
+  uint64_t key = job ? key_of_job(*job) : 0;
+  if (name.empty()) key = key_of_batch_job(surroundings).value_or(0);
+  if (name.empty() && key == 0) {
+    remark_if_over(runs.back());
+    return runs.back();
   }
-  const auto start = start_of_batch_job(surroundings);
-  if (!start) return runs.back();
-  const auto is_own = [&](const Run& run) {
-    return batch_of_run(run.id().run, surroundings) == BatchOfRun::kThis || is_of_this_process(run);
-  };
-  // A run's sequence is at least the time at which it was declared.
-  const auto may_be_own = [&](const Run& run) {
-    return batch_of_run(run.id().run, surroundings) == BatchOfRun::kUnknown &&
-           std::chrono::milliseconds(run.info().sequence) > start->time_since_epoch();
-  };
-  std::optional<Run> own = newest_of(runs, is_own);
-  if (!own) own = newest_of(runs, may_be_own);
-  return own ? Result<Run>(*own) : of_another_job(runs.back());
+  for (const Run& run : std::views::reverse(runs)) {
+    const bool is_named = !name.empty() && (run.id().run == name || is_with_key(run.id().run, name));
+    if (is_named || is_of_this_process(run)) return run;
+    const Result<bool> is_noted = key != 0 ? is_of_job(run, key) : false;
+    if (is_noted != false) return is_noted.map([&](bool /*it_is*/) { return run; });
+  }
+  return fail(
+      Code::kNotFound,
+      "this job has opened no run of '{}'. The newest is '{}': if that is meant, open it without waiting",
+      runs.back().id().name, runs.back().id().run);
 }
 
 Result<Run> await_run_of_job(const Reader& reader, const std::string& simulation,

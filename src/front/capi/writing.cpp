@@ -16,6 +16,7 @@ namespace {
   (void)process_token();
   (void)random_key();
   if (Surroundings().may_be_a_rank()) bequeath_lineage();
+  if (inherited_job({})) note_start();
   watch_main_thread();
 }
 
@@ -29,6 +30,7 @@ Result<tidepool_sim*> open_run(tidepool_pool& pool, Declaration declaration, int
         return run->declaration.writers == 0 ? Writer::Seated{run} : pool.writer.take_seat(*run, writer);
       })
       .map([&](Writer::Seated seat) {
+        note_opening();
         note_own_run(seat.run->declaration.id);
         const std::lock_guard lock(pool.sims_mutex);
         const tidepool_sim opened{pool, *seat.run, seat.steps};

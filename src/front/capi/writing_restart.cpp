@@ -13,6 +13,10 @@ namespace tp::capi {
 namespace {
 
 constexpr Duration kEndLookPeriod = 250ms;
+constexpr Duration kPatience = 2s;  // With the store. A run that is open goes on without it.
+constexpr Duration kNoteTime = 3s;
+// A note in a ledger. It is the least, so the handover of a very large roster keeps it.
+constexpr uint64_t kSuperseded = 1;
 
 // kUnavailable while the run may have complete steps that are not published.
 Result<> check_caught_up(Writer& writer, const RunEnd& run) {
@@ -103,6 +107,57 @@ Result<int64_t> follow(Writer& writer, const RunId& own, const std::vector<RunEn
   return list_ends(writer, {own.name, own.run}).and_then(step_after);
 }
 
+template <class Request>
+Result<typename Request::Reply> ask_for_ever(Writer& writer, const RunId& about, const Request& request) {
+  for (;; std::this_thread::sleep_for(kEndLookPeriod)) {
+    Result<typename Request::Reply> reply = writer.ask(about, request, writer.open_timeout());
+    if (reply || reply.error().permanent()) return reply;
+  }
+}
+
+// A ledger keeps the launches that have visited its run until that falls idle. So a visit that stands for no
+// launch is a note, which stops no writer and needs no store.
+CheckRun leaving_note(const RunId& run, uint64_t note) {
+  return {.run = run,
+          .visit = {.writer = note, .serial = 1, .leaving = true, .launch = note},
+          .is_just_opened = true};
+}
+
+Result<bool> has_note(Writer& writer, const RunId& run, uint64_t note) {
+  const CheckRun question{.run = run, .visit = {.leaving = true, .launch = note}};
+  return ask_for_ever(writer, run, question).map([&](const RunProgress& progress) {
+    return progress.roll.launches.contains(note);
+  });
+}
+
+// While this one is there, the ledger has lost no other.
+uint64_t note_of_this_process() { return mix(process_token(), kSuperseded) | 1U; }
+
+// True if the ledger shows that no program has written the file anew since this one last asked the store.
+Result<bool> is_undisturbed(Writer& writer, const RunId& own) {
+  const Result<bool> is_superseded = has_note(writer, own, kSuperseded);
+  if (is_superseded != false) return is_superseded.map([](bool /*it_is*/) { return false; });
+  return has_note(writer, own, note_of_this_process());
+}
+
+Result<bool> is_superseded(Writer& writer, const RunId& own) {
+  const ListRunEnds request{own.name};
+  const Result<bool> has_own_note = has_note(writer, own, note_of_this_process());
+  if (!has_own_note) return has_own_note;
+  if (!*has_own_note) std::ignore = writer.ask(own, leaving_note(own, note_of_this_process()), kNoteTime);
+  Result<std::vector<RunEnd>> ends = writer.ask(own, request, kPatience);
+  if (!ends && !ends.error().permanent()) {
+    const Result<bool> may_go_on = *has_own_note ? is_undisturbed(writer, own) : false;
+    if (may_go_on != false) return may_go_on.map([](bool /*it_may*/) { return false; });
+    ends = ask_for_ever(writer, own, request);
+  }
+  return ends.map([&](const std::vector<RunEnd>& newest_first) {
+    const auto is_own = [&](const RunEnd& run) { return run.id.run == own.run; };
+    return std::any_of(newest_first.begin(), std::ranges::find_if(newest_first, is_own),
+                       [](const RunEnd& run) { return run.last || !run.is_closed; });
+  });
+}
+
 Result<Launch> launch_of_opening(const tidepool_declaration& given, uint64_t opening) {
   Result<Launch> launch = choose_run(given.run, {});
   // Plain processes may share a launch's key.
@@ -159,43 +214,56 @@ tidepool_status tidepool_engine_follow(tidepool_sim* sim, int64_t* number) {
   });
 }
 
-tidepool_status tidepool_engine_find_step(tidepool_sim* sim, const char* field, const char* attribute,
-                                          const char* text, const char* declared, int64_t* number) {
+tidepool_status tidepool_engine_find_file(tidepool_sim* sim, const char* path, int64_t* number) {
   return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) -> tp::Result<> {
     const tp::RunId& own = sim->run.declaration.id;
     const tp::Result<std::vector<tp::RunEnd>> settled = tp::capi::settle_predecessors(writer, own);
     if (!settled) return tp::fail(settled.error());
-    const tp::FindMarkedStep request{own.name, own.run, field, attribute, text, declared};
-    return tp::capi::ask(writer, own, request, "search the steps of " + own.name)
-        .and_then([&](const tp::FindMarkedStep::Reply& found) -> tp::Result<int64_t> {
-          if (found.number || !found.is_last_marked) return found.number.value_or(0);
+    return tp::capi::ask(writer, own, tp::FindFile{own.name, own.run, path},
+                         "search the files of " + own.name)
+        .and_then([&](const tp::FindFile::Reply& found) -> tp::Result<int64_t> {
+          if (found.number || !found.has_paths) return found.number.value_or(0);
           return tp::capi::follow(writer, own, *settled);
         })
         .map([&](int64_t first) { *number = first; });
   });
 }
 
-tidepool_status tidepool_engine_is_open(tidepool_sim* sim, bool* is_open) {
-  using State = tp::RunProgress::State;
+tidepool_status tidepool_engine_supersede(tidepool_sim* sim) {
   return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) {
-    for (;; std::this_thread::sleep_for(tp::capi::kEndLookPeriod)) {
-      const tp::Result<tp::RunProgress> progress = writer.progress_of(sim->run.declaration);
-      if (!progress && !progress.error().permanent()) continue;
-      return progress.map([&](const tp::RunProgress& run) {
-        *is_open = (run.state == State::kOpen || run.state == State::kAsleep) && !run.last && !run.is_closing;
-      });
-    }
+    const tp::RunId& own = sim->run.declaration.id;
+    return tp::capi::list_ends(writer, {own.name, own.run}).map([&](const std::vector<tp::RunEnd>& ends) {
+      for (const tp::RunEnd& run : ends) {
+        const tp::CheckRun note = tp::capi::leaving_note(run.id, tp::capi::kSuperseded);
+        if (run.is_open && !writer.ask(run.id, note, tp::capi::kNoteTime)) writer.tell(note);
+      }
+    });
   });
 }
 
-tidepool_status tidepool_engine_is_superseded(tidepool_sim* sim, double seconds, bool* is_superseded) {
-  return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) -> tp::Result<> {
-    const tp::RunId& own = sim->run.declaration.id;
-    const auto ends = writer.ask(own, tp::ListRunEnds{own.name}, tp::capi::timeout_of(seconds));
-    if (!ends && ends.error().permanent()) return tp::fail(ends.error());
-    const auto is_later = [&](const tp::RunEnd& run) { return run.last || !run.is_closed; };
-    const auto is_own = [&](const tp::RunEnd& run) { return run.id.run == own.run; };
-    *is_superseded = ends && std::any_of(ends->begin(), std::ranges::find_if(*ends, is_own), is_later);
-    return {};
+tidepool_status tidepool_engine_leave_open(tidepool_sim* sim) {
+  return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) {
+    const tp::CheckRun note =
+        tp::capi::leaving_note(sim->run.declaration.id, tp::capi::note_of_this_process());
+    std::ignore = writer.ask(note.run, note, tp::capi::kNoteTime);  // Without it, an append needs the store.
+    return tp::Result<>();
+  });
+}
+
+tidepool_status tidepool_engine_is_open(tidepool_sim* sim, bool* is_open) {
+  using State = tp::RunProgress::State;
+  return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) {
+    const tp::CheckRun question{.run = sim->run.declaration.id, .visit = {.leaving = true}};
+    return tp::capi::ask_for_ever(writer, question.run, question).map([&](const tp::RunProgress& run) {
+      *is_open = (run.state == State::kOpen || run.state == State::kAsleep) && !run.last && !run.is_closing;
+    });
+  });
+}
+
+tidepool_status tidepool_engine_is_superseded(tidepool_sim* sim, bool* is_superseded) {
+  return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) {
+    return tp::capi::is_superseded(writer, sim->run.declaration.id).map([&](bool is) {
+      *is_superseded = is;
+    });
   });
 }

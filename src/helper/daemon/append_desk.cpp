@@ -3,11 +3,15 @@
 #include <ranges>
 
 #include "common/store/results.hpp"
+#include "common/store/run_notes.hpp"
 #include "helper/daemon/share_order.hpp"
 #include "results/reader/reader.hpp"
 
 namespace tp {
 namespace {
+
+constexpr size_t kMostNotes = 4096;
+constexpr Duration kNotePause = 1s;
 
 // A deleted run counts for as long as it replaces older ones.
 Result<RunEnd> end_of(const Run& run) {
@@ -43,65 +47,50 @@ Result<std::vector<RunEnd>> look(Store& store, const ListRunEnds& request) {
   return ends;
 }
 
-// Nothing if the step has no such attribute.
-Result<std::optional<std::string>> mark_of(const Step& step, const FindMarkedStep& request) {
-  return step.with_attributes().map([&](const Step& whole) -> std::optional<std::string> {
-    const Result<uint32_t> field = whole.declaration().field_named(request.field);
-    if (!field) return std::nullopt;
-    const Attributes& attributes = whole.declaration().fields[*field].attributes;
-    const auto mark = attributes.find(request.attribute);
-    return mark == attributes.end() ? std::nullopt : std::optional(mark->second.text);
-  });
+// Nothing if the run is not in the timeline, which a later run has taken over from the number `end` on.
+Result<std::optional<int64_t>> start_in_timeline(const Run& run, int64_t end) {
+  return run.last_published()
+      .and_then([&](std::optional<int64_t> last) { return last ? run.first_step() : last; })
+      .map([&](std::optional<int64_t> first) { return first < end ? first : std::nullopt; });
 }
 
-// Where the newest run begins that has declared the text, and that no later one has replaced.
-Result<std::optional<int64_t>> find_declared(std::span<const PastRun> history,
-                                             const FindMarkedStep& request) {
-  int64_t replaced_from = INT64_MAX;
-  for (const PastRun& past : std::views::reverse(history)) {
-    const Result<std::optional<int64_t>> first = past.run.last_published().and_then(
-        [&](std::optional<int64_t> last) { return last ? past.run.first_step() : last; });
-    if (!first) return first;
-    if (first->value_or(INT64_MAX) >= replaced_from) continue;
-    replaced_from = **first;
-    const Attributes& attributes = past.run.info().declaration.attributes;
-    const auto listed = attributes.find(request.declared);
-    if (listed != attributes.end() && std::ranges::count(listed->second.texts, request.text) > 0)
-      return first;
-  }
-  return std::nullopt;
+bool declares_a_path(const Run& run) {
+  const auto mode = run.declaration().attributes.find("adios2_mode");
+  return mode != run.declaration().attributes.end() && mode->second.texts.size() > 1;
 }
 
-Result<FindMarkedStep::Reply> look(Store& store, const FindMarkedStep& request) {
-  constexpr size_t kStepsInALook = 256;
-  Result<std::vector<PastRun>> history = Reader(borrow_store(store)).history(request.name);
+Result<FindFile::Reply> look(Store& store, const FindFile& request) {
+  const Result<std::vector<PastRun>> history = Reader(borrow_store(store)).history(request.name);
   if (!history) return fail(history.error());
   const auto own =
       std::ranges::find(*history, request.before, [](const PastRun& past) { return past.run.id().run; });
   if (own == history->end()) return fail(no_such_run(request));
-  const Result<std::vector<TimelinePart>> parts = tenures_in({history->begin(), own}).and_then(parts_of);
-  if (!parts) return fail(parts.error());
-  FindMarkedStep::Reply reply;
-  for (const TimelinePart& part : std::views::reverse(*parts)) {
-    for (std::span<const int64_t> left = part.steps; !left.empty();) {
-      std::vector<std::optional<std::string>> marks(std::min(left.size(), kStepsInALook));
-      const Result<> read =
-          part.run.for_each_step(left.first(marks.size()), [&](size_t at, const Step& step) {
-            return mark_of(step, request).map([&](std::optional<std::string>&& mark) {
-              marks[at] = std::move(mark);
-            });
-          });
-      if (!read) return fail(read.error());
-      if (const auto found = std::ranges::find(marks, std::optional(request.text)); found != marks.end())
-        return FindMarkedStep::Reply{left[found - marks.begin()]};
-      if (&part == &parts->back()) reply.is_last_marked = marks.back().has_value();
-      left = left.subspan(marks.size());
+  FindFile::Reply reply;
+  int64_t end = INT64_MAX;
+  for (const PastRun& past : std::views::reverse(std::ranges::subrange(history->begin(), own))) {
+    const Run& run = past.run;
+    const Result<std::optional<int64_t>> start = start_in_timeline(run, end);
+    if (!start) return fail(start.error());
+    if (!*start) continue;
+    const Result<PathNotes> notes = read_path_notes(run.store(), run.id(), request.path);
+    if (!notes) return fail(notes.error());
+    if (!notes->has_any && !past.deleted && declares_a_path(run)) {
+      return fail(Code::kInvalid,
+                  "a development version wrote {}, and noted no paths: delete it, or set another Name",
+                  to_string(run.id()));
     }
+    if (end == INT64_MAX) reply.has_paths = notes->has_any;
+    if (!notes->steps.empty()) {
+      const StepIndex step = *notes->steps.begin();
+      const Result<bool> is_published = has_file(run.store(), layout::manifest(run.id(), step));
+      const Result<int64_t> number =
+          is_published.and_then([&](bool is) { return is ? run.numbering().number_of(step) : end; });
+      if (!number) return fail(number.error());
+      if (*number < end) return FindFile::Reply{*number};
+    }
+    end = **start;
   }
-  return find_declared({history->begin(), own}, request).map([&](std::optional<int64_t> number) {
-    reply.number = number;
-    return reply;
-  });
+  return reply;
 }
 
 template <class Request>
@@ -111,11 +100,47 @@ Result<typename Request::Reply> look_for(Store& store, const Request& request, c
   });
 }
 
+Result<> check_id(const RunId& run) {
+  if (run.uid == RunUid::kUnknown) return fail(Code::kInvalid, "only an open run takes a note of its job");
+  return check_name("a name", run.name).and_then([&] { return check_name("a run's name", run.run); });
+}
+
+Result<> store_note(Store& store, const NoteJob& note, const Principal& who) {
+  return owner_if_permitted(store, note.run.name, who).and_then([&](const std::string& /*owner*/) {
+    return note_job(store, note.run, note.job);
+  });
+}
+
 }  // namespace
 
 AppendDesk::AppendDesk(Node& node) : node_(node) {
   serve(listings_);
   serve(searches_);
+  node_.serve(this, &AppendDesk::take, Access::kAnyKey);
+}
+
+void AppendDesk::take(const NoteJob& note, const Caller& caller) {
+  if (const Result<> valid = check_id(note.run); !valid) return caller.refuse(valid.error());
+  const std::pair key(note, caller.principal().user);
+  if (!notes_.contains(key) && notes_.size() >= kMostNotes) {
+    std::erase_if(notes_, [](const auto& each) { return each.second != false; });
+    if (notes_.size() >= kMostNotes) return caller.reply(false);
+  }
+  const auto [state, is_new] = notes_.try_emplace(key, false);
+  caller.reply(state->second);
+  if (is_new) scope_.spawn(store(note, caller.principal()));
+}
+
+// A quick job may have ended before the store takes it.
+Task<> AppendDesk::store(NoteJob note, Principal who) {
+  for (;;) {
+    const Result<> stored = co_await node_.in_store(Lane::kOwners, store_note, note, who);
+    if (stored || stored.error().permanent()) {
+      notes_[{note, who.user}] = stored.map([] { return true; });
+      co_return;
+    }
+    co_await sleep(node_.loop, kNotePause);
+  }
 }
 
 template <class Request>

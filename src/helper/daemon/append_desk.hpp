@@ -1,4 +1,4 @@
-// Answers ListRunEnds and FindMarkedStep.
+// Answers ListRunEnds, FindFile and NoteJob.
 #pragma once
 
 #include "common/protocol/run_ends.hpp"
@@ -19,10 +19,13 @@ class AppendDesk {
   void serve(Queues<Request>& queues);
   template <class Request>
   Task<> answer(Queues<Request>& queues, Request request, Principal who);
+  void take(const NoteJob& note, const Caller& caller);
+  Task<> store(NoteJob note, Principal who);
 
   Node& node_;
   Queues<ListRunEnds> listings_;
-  Queues<FindMarkedStep> searches_;
+  Queues<FindFile> searches_;
+  std::map<std::pair<NoteJob, std::string>, Result<bool>> notes_;  // The answers, by note and user.
   Scope scope_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "common/format/layout.hpp"
 #include "common/store/owners.hpp"
+#include "common/store/run_order.hpp"
 #include "common/store/upkeep_files.hpp"
 #include "common/store/window_receipts.hpp"
 #include "helper/ledger/chain.hpp"
@@ -195,6 +196,7 @@ class Restorer {
     const Closing closing{has_windows(from_) ? 0 : kFirstParking, ledger->published};
     return (has_windows(from_) ? Result<>() : write_ledger(*run, *ledger, is_closed, request_.pool))
         .and_then([&] { return is_closed ? copy_closing(from_, *run, closing) : Result<>(); })
+        .and_then([&] { return note_age_of_copy(store_, run->info()); })
         .and_then([&] { return read_windows_homes(from_.store(), from_.id()); })
         .and_then([&](const WindowsHomes& homes) { return copy_all_windows(*run, homes); });
   }

@@ -3,6 +3,7 @@
 #include "common/format/layout.hpp"
 #include "common/format/stripe.hpp"
 #include "common/store/manifest_marks.hpp"
+#include "common/store/run_order.hpp"
 #include "results/reader/check.hpp"
 #include "results/reader/reader.hpp"
 
@@ -14,10 +15,11 @@ constexpr size_t kMostStepsNamed = 5;
 constexpr size_t kFilesAtOnce = 8;  // Each is whole in memory.
 
 // The files and folders of a run. Those of the first kind are copied as they are.
-constexpr std::array kOfSteps{"steps", "numbers", "attributes", "digests", "late"};
+constexpr std::array kOfSteps{"steps", "numbers", "attributes", "digests", "late", "paths"};
 constexpr std::array kOfTheRun{"expiry", "expiries", "windows"};
-constexpr std::array kWrittenAnew{"manifests", "epochs", "ledgers",  "claims",   "successors", "members",
-                                  "tally",     "closed", "finished", "deleting", "intact",     "replaced"};
+constexpr std::array kWrittenAnew{"manifests", "epochs",   "ledgers", "claims",     "successors",
+                                  "members",   "tally",    "closed",  "finished",   "deleting",
+                                  "intact",    "replaced", "jobs",    kBesideFolder};
 
 template <class Names>
 bool is_among(const Names& names, std::string_view name) {

@@ -15,8 +15,6 @@
 namespace tp {
 namespace {
 
-constexpr const char* kNotesVariable = "TIDEPOOL_JOB_NOTES";
-
 // Slurm, PBS and Grid Engine set it to "BATCH" in each job that is submitted, but not in one that srun or
 // salloc makes. `tidepool run` clears that, so that it shows a submission since.
 constexpr const char* kBatchVariable = "ENVIRONMENT";
@@ -95,16 +93,13 @@ std::vector<OpenedRun> read_opened_runs(const std::filesystem::path& notes) {
   std::vector<OpenedRun> runs;
   std::error_code gone;
   for (const auto& note : std::filesystem::directory_iterator(notes, gone)) {
+    if (note.is_directory(gone)) continue;
     std::ifstream file(note.path());
     const std::string bytes(std::istreambuf_iterator<char>(file), {});
     if (Result<OpenedRun> opened = deserialize<OpenedRun>(bytes_of(bytes)))
       runs.push_back(std::move(*opened));
   }
   return runs;
-}
-
-std::vector<OpenedRun> runs_opened_by_job(const Surroundings& surroundings) {
-  return read_opened_runs(surroundings.text(kNotesVariable));
 }
 
 }  // namespace tp

@@ -11,6 +11,8 @@ namespace tp {
 
 // Names the run of a program that does not.
 constexpr const char* kRunVariable = "TIDEPOOL_RUN";
+// A folder on the machine of `tidepool run`, which deletes it. Empty if no process stays to do that.
+constexpr const char* kNotesVariable = "TIDEPOOL_JOB_NOTES";
 
 // The command of one `tidepool run`, and all that it starts.
 struct Job {
@@ -45,7 +47,5 @@ struct OpenedRun {
 // False if the judge cannot find the run, by the note or by the job's name.
 bool note_opened_run(const OpenedRun& opened, const Surroundings& surroundings);
 std::vector<OpenedRun> read_opened_runs(const std::filesystem::path& notes);
-// The same, for a process of the job.
-std::vector<OpenedRun> runs_opened_by_job(const Surroundings& surroundings);
 
 }  // namespace tp

@@ -53,7 +53,9 @@ class RunChooser {
     const Result<Identity> own = identify();
     if (own) launch.key = own->key;
     launch.has_peers = own && (launcher_ || job_);
+    if (const std::optional<uint64_t> batch = key_of_batch_job(surroundings_)) launch.jobs.push_back(*batch);
     if (given != nullptr || !named_.empty()) {
+      if (job_ && !job_->is_submitted) launch.jobs.push_back(key_of_job(*job_));
       launch.run = given != nullptr ? given : named_;
       if (launch.run != named_ || !launcher_ || !launcher_->may_drop_run_variable) return launch;
       return fail(
@@ -93,7 +95,9 @@ class RunChooser {
     if (!launcher_)
       return Identity{surroundings_.process, in_batch_job(surroundings_, label("p", surroundings_.process))};
     if (job_) {
-      const uint64_t key = key_of(job_->name + ' ' + launcher_->id);
+      // A script's second attempt must not complete a step of its peers' first.
+      const uint32_t failed = launcher_->is_direct ? 0 : surroundings_.failed_starts;
+      const uint64_t key = key_of(fmt::format("{} {} {}", job_->name, launcher_->id, failed));
       return Identity{key,
                       job_->name + '-' + label(launcher_->drops_variables ? "ompi" : launcher_->kind, key)};
     }
@@ -125,6 +129,11 @@ class RunChooser {
       return is_shared() && launcher_ ? key_of(fmt::format("{:x} {}", identity.key, launcher_->id))
                                       : identity.key;
     });
+  }
+
+  [[nodiscard]] std::optional<uint64_t> scripted_rank() const {
+    if (!job_ || is_shared() || !launcher_ || launcher_->is_direct) return std::nullopt;
+    return key_of(fmt::format("{} {} {}", job_->token, launcher_->id, launcher_->rank));
   }
 
   [[nodiscard]] std::string ended_together() const {
@@ -161,6 +170,10 @@ Result<Launch> choose_run(const char* given, const Surroundings& surroundings) {
 
 Result<uint64_t> launch_key(const Surroundings& surroundings) { return RunChooser(surroundings).own_key(); }
 
+std::optional<uint64_t> key_of_scripted_rank(const Surroundings& surroundings) {
+  return RunChooser(surroundings).scripted_rank();
+}
+
 std::string launch_in_name(std::string_view job, std::string_view run) {
   run.remove_prefix(std::min(job.size(), run.size()));
   for (const char* kind : {"-mpi", "-ompi", "-srun", "-flux", "-pals"}) {
@@ -175,35 +188,11 @@ bool may_be_of_a_submitted_job(std::string_view job, std::string_view run) {
 
 std::string find_job(const Surroundings& surroundings) { return RunChooser(surroundings).ended_together(); }
 
-BatchOfRun batch_of_run(const std::string& run, const Surroundings& surroundings) {
-  constexpr size_t kKeyDigits = 12;
-  const std::string own = in_batch_job(surroundings, "#");
-  const size_t launch = own.find('#');
-  const auto is_digit = [](unsigned char letter) { return std::isxdigit(letter) != 0; };
-  const size_t job_end = run.find_first_not_of("0123456789");
-  if (launch == 0 || job_end == 0 || job_end == std::string::npos || run[job_end] != '.' ||
-      std::ranges::search_n(run, kKeyDigits, true, {}, is_digit).empty())
-    return BatchOfRun::kUnknown;
-  if (!run.starts_with(own.substr(0, launch))) return BatchOfRun::kAnother;
-  const std::string rest = run.substr(std::min(run.find_first_of(".-", launch), run.size())) + '-';
-  const std::string restarts = own.substr(launch + 1);
-  return restarts.empty() || rest.starts_with(restarts + '-') ? BatchOfRun::kThis : BatchOfRun::kAnother;
-}
+uint64_t key_of_job(const Job& job) { return key_of(job.token); }
 
-std::optional<std::chrono::system_clock::time_point> start_of_batch_job(const Surroundings& surroundings) {
-  using std::chrono::system_clock;
-  if (in_batch_job(surroundings, "").empty()) return std::nullopt;
-  if (const uint32_t start = surroundings.number("SLURM_JOB_START_TIME"))
-    return system_clock::from_time_t(start);
-  const Ancestry ancestry(surroundings);
-  Instant began = std::chrono::steady_clock::now();
-  for (const ProcessInfo& process : ancestry.processes()) {
-    if (process.environment.empty() ||
-        ancestry.differs(process, {"SLURM_JOB_ID", "SLURM_RESTART_COUNT", "PBS_JOBID", "LSB_JOBID"}))
-      break;
-    began = process.began;
-  }
-  return system_clock::now() - (std::chrono::steady_clock::now() - began);
+std::optional<uint64_t> key_of_batch_job(const Surroundings& surroundings) {
+  const std::string job = in_batch_job(surroundings, "");
+  return job.empty() ? std::nullopt : std::optional(key_of(job + ' ' + slurm_token(surroundings)));
 }
 
 std::string fresh_run(const Surroundings& surroundings) {

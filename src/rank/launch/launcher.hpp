@@ -32,7 +32,8 @@ struct Launch {
   bool is_worker = false;    // Of a rank's program, which may start another.
   // One of a job's plain processes, which have no ranks and so no seats: see program_log.hpp.
   bool is_logged = false;
-  bool has_judge = false;  // `tidepool run` will check the run once the job has ended.
+  bool has_judge = false;      // `tidepool run` will check the run once the job has ended.
+  std::vector<uint64_t> jobs;  // The keys of those that it is part of, unless the run's name shows them.
 
   bool is_judge = false;             // It is that check: no writer of the job is left.
   bool may_have_other_jobs = false;  // For a judge: the run may not be the job's alone.
@@ -48,6 +49,10 @@ Result<Launch> choose_run(const char* given, const Surroundings& surroundings);
 // processes have one. Never 0. The error names the remedy.
 Result<uint64_t> launch_key(const Surroundings& surroundings);
 
+// The same in all the programs of this rank, if a script or wrapper starts them and the job gives each launch
+// a run of its own.
+std::optional<uint64_t> key_of_scripted_rank(const Surroundings& surroundings);
+
 // Of a run whose name begins with that of `job`: the part that stands for the launch. Empty for plain
 // processes.
 std::string launch_in_name(std::string_view job, std::string_view run);
@@ -57,16 +62,10 @@ bool may_be_of_a_submitted_job(std::string_view job, std::string_view run);
 // The same in all the processes that a launcher or batch system will end together. Empty under neither.
 std::string find_job(const Surroundings& surroundings);
 
-enum class BatchOfRun : uint8_t {
-  kUnknown,  // The name does not tell, or this process is in no batch job.
-  kThis,
-  kAnother,  // Or this one, before it was requeued.
-};
-// Which batch job a default run's name shows.
-BatchOfRun batch_of_run(const std::string& run, const Surroundings& surroundings);
-// When this process's batch job began, or else the earliest of its processes that can be seen. Nothing
-// outside one.
-std::optional<std::chrono::system_clock::time_point> start_of_batch_job(const Surroundings& surroundings);
+// What its processes note in the runs that they open, so that its consumers find those. Never 0.
+uint64_t key_of_job(const Job& job);
+// The same for this process's batch job, which has another once it is requeued. Nothing outside one.
+std::optional<uint64_t> key_of_batch_job(const Surroundings& surroundings);
 
 // A name that no other job has.
 std::string fresh_run(const Surroundings& surroundings);

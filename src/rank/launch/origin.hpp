@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 
+#include "rank/launch/failed_starts.hpp"
 #include "rank/launch/process.hpp"
 
 namespace tp {
@@ -19,6 +20,7 @@ struct Surroundings {
   std::function<std::vector<ProcessInfo>()> lineage = tp::lineage;
   uint64_t process = process_token();
   std::function<std::string()> control_groups = tp::control_groups;
+  uint32_t failed_starts = tp::failed_starts();
 
   // The fallback also stands for an empty variable.
   [[nodiscard]] std::string text(const char* name, const char* fallback = "") const;

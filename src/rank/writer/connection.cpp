@@ -61,7 +61,8 @@ void Connection::ask(Declaration run, Request request, Duration timeout, Done<ty
 }
 template void Connection::ask(Declaration, CheckRun, Duration, Done<RunProgress>);
 template void Connection::ask(Declaration, ListRunEnds, Duration, Done<std::vector<RunEnd>>);
-template void Connection::ask(Declaration, FindMarkedStep, Duration, Done<FindMarkedStep::Reply>);
+template void Connection::ask(Declaration, FindFile, Duration, Done<FindFile::Reply>);
+template void Connection::ask(Declaration, NoteJob, Duration, Done<bool>);
 template void Connection::ask(Declaration, CloseRun, Duration, Done<NoReply>);
 
 void Connection::stop() {

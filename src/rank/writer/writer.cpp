@@ -96,6 +96,7 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   const Result<Connection::OpenRun> opened = open_in_pool(*checked, launch, deadline);
   if (!opened) return fail(opened.error());
   checked->id.uid = opened->uid;
+  for (const uint64_t job : launch.jobs) tell(NoteJob{checked->id, job});
   if (launch.has_judge) launch.has_judge = note_opened_run({path_, checked->id}, {});
   Lock lock(mutex_);
   const auto known = std::ranges::find(runs_, checked->id, [](const Run& run) { return run.declaration.id; });
@@ -150,6 +151,8 @@ void Writer::work_in_background() {
     work_due_ = next == runs_.end() ? Instant::max() : next->watch.next_question();
     if (work_due_ <= now()) {
       ask_about(*next, std::move(lock));
+    } else if (errands_.next_due() <= now()) {
+      run_errand(std::move(lock));
     } else if (!index_questions_.empty()) {
       ask_for_index(std::move(lock));
     } else if (!copies_.empty()) {
@@ -157,7 +160,7 @@ void Writer::work_in_background() {
     } else if (!parts_.empty()) {
       build_next_part(std::move(lock));
     } else {
-      work_.wait_until(lock, work_due_);
+      work_.wait_until(lock, std::min(work_due_, errands_.next_due()));
     }
   }
 }
@@ -178,6 +181,39 @@ void Writer::ask_about(Run& run, Lock lock) {
 Result<RunProgress> Writer::progress_of(const Declaration& run) {
   const CheckRun question{.run = run.id, .visit = {.leaving = true}};
   return wait_for_answer<RunProgress>([&](auto done) { connection_.ask(run, question, kAskTime, done); });
+}
+
+void Writer::tell(const CheckRun& visit) {
+  add_errand([this, visit](auto done) {
+    connection_.ask({.id = visit.run}, visit, kAskTime,
+                    [done](const Result<RunProgress>& heard) { done(heard || heard.error().permanent()); });
+  });
+}
+
+void Writer::tell(const NoteJob& note) {
+  add_errand([this, note](auto done) {
+    connection_.ask({.id = note.run}, note, kAskTime, [done](const Result<bool>& stored) {
+      done(stored ? *stored : stored.error().permanent());
+    });
+  });
+}
+
+void Writer::add_errand(Errands::Attempt attempt) {
+  const Lock lock(mutex_);
+  errands_.add(std::move(attempt), now());
+  work_.notify_one();
+}
+
+void Writer::run_errand(Lock lock) {
+  const auto errand = errands_.begin_attempt();
+  const Errands::Attempt attempt = errand->attempt;
+  lock.unlock();
+  attempt([this, errand](bool is_done) {
+    const Lock answering(mutex_);
+    errands_.end_attempt(errand, is_done, now());
+    work_.notify_one();
+    progress_.notify_all();
+  });
 }
 
 void Writer::reopen(Run& run) {

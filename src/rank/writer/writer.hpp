@@ -8,6 +8,7 @@
 #include "common/protocol/run_ends.hpp"
 #include "rank/writer/backlog.hpp"
 #include "rank/writer/connection.hpp"
+#include "rank/writer/errands.hpp"
 #include "rank/writer/interruption.hpp"
 #include "rank/writer/room_claims.hpp"
 #include "rank/writer/seat_steps.hpp"
@@ -118,13 +119,16 @@ class Writer {
   void say(const LastWord& word);
   // Asks once about any run, without counting as one of its writers.
   Result<RunProgress> progress_of(const Declaration& run);
-  // Puts ListRunEnds, FindMarkedStep or CloseRun to any helper.
+  // Puts CheckRun, ListRunEnds, FindFile or CloseRun to any helper.
   template <class Request>
   Result<typename Request::Reply> ask(const RunId& about, const Request& request, Duration timeout) {
     const Declaration run{.id = about};
     return wait_for_answer<typename Request::Reply>(
         [&](auto done) { connection_.ask(run, request, timeout, done); });
   }
+  // The same in the background, until it is answered or the connection closes.
+  void tell(const CheckRun& visit);
+  void tell(const NoteJob& note);
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] Duration open_timeout() const { return options_.open_timeout; }
@@ -163,6 +167,8 @@ class Writer {
   void build_next_part(Lock lock);
   void ask_for_index(Lock lock);
   void ask_about(Run& run, Lock lock);
+  void add_errand(Errands::Attempt attempt);
+  void run_errand(Lock lock);
   void reopen(Run& run);
   void advance(Run& run, Lock lock);
   // Follows every change to a watch.
@@ -205,6 +211,7 @@ class Writer {
   std::deque<Copy> copies_;
   std::deque<std::pair<Seated, PartJob>> parts_;
   std::deque<std::pair<Seated, IndexQuestion>> index_questions_;
+  Errands errands_;
   bool closed_ = false;
 
   Connection connection_;

@@ -101,6 +101,8 @@ Result<> Writer::leave(Duration timeout) {
   if (now() < deadline) {
     for (Run& run : runs_) begin_leaving(run, std::nullopt);
     const auto settled = [](const Run& run) { return run.watch.settled(); };
+    await(lock, std::min(deadline, errands_.awaited_until()),
+          [&] { return errands_.awaited_until() < now(); });
     if (await(lock, deadline, [&] { return std::ranges::all_of(runs_, settled); }) || closed_) return {};
   }
   return fail(Code::kTimeout, "the pool has not yet checked the last steps");
