@@ -31,9 +31,10 @@ def expect_no_mixed_step(pool, name):
 @open_bug("a program that has not loaded the library looks like any tool of a rank's script")
 def test_a_solver_that_fails_before_it_loads_the_library_mixes_no_step_with_its_restart(shared_pool):
     """That is rank 1's first program. Rank 0's script does not try again."""
+    dies = "import os; os.environ['PMI_RANK'] == '1' and exit(1)"
     first, second = (shlex.join(command(shared_pool, "restarted", f"start(2); put([0], rank, value={value})",
                                         first=before))
-                     for value, before in [(1, "import os; os.environ['PMI_RANK'] == '1' and exit(1)"), (2, "")])
+                     for value, before in [(1, dies), (2, "")])
     run_program(*judged(MPICH), "-n", 2, "sh", "-c", f"{first} || {second}", env=environment(), check=False)
     expect_no_mixed_step(shared_pool, "restarted")
 

@@ -101,7 +101,8 @@ def test_a_consumer_passes_over_a_run_that_a_neighbouring_batch_job_has_named(sh
 def test_a_job_that_goes_on_with_a_run_has_it_and_its_windows_too(shared_pool, monkeypatch):
     monkeypatch.delenv("TIDEPOOL_RUN")
     writer = """import sys, numpy, tidepool
-with tidepool.connect(sys.argv[1]).open("resumed", "case", writer=0, writers=1).step(int(sys.argv[2])) as step:
+sim = tidepool.connect(sys.argv[1]).open("resumed", "case", writer=0, writers=1)
+with sim.step(int(sys.argv[2])) as step:
     step.put("u", numpy.ones(2), mean_over=2)"""
     results = tidepool.results(shared_pool.store)
     for job in "51", "52":
@@ -119,8 +120,8 @@ def test_a_consumer_finds_a_run_that_its_producer_has_named(shared_pool, name, o
     look = "import sys, tidepool; print(tidepool.results(sys.argv[1]).wait(sys.argv[2], timeout=0).run)"
     script = f'{elsewhere} "$0" -c "$1" "$3" "$4" tuesday "$5" && "$0" -c "$2" "$3" "$4"'
     for run in "mine", "another":
-        done = run_program(TIDEPOOL, "run", *options, "--", "sh", "-c", script, sys.executable, PRODUCER, look,
-                           shared_pool.dir, name, run)
+        done = run_program(TIDEPOOL, "run", *options, "--", "sh", "-c", script, sys.executable, PRODUCER,
+                           look, shared_pool.dir, name, run)
         assert done.stdout == f"{run}\n"
 
 

@@ -152,7 +152,8 @@ def means(run):
 
 def test_the_windows_of_a_copy_come_before_its_original_s(pool, tmp_path):
     write_means(pool, range(2), 0)
-    pool.run("restore", "sea", "--from", shutil.copytree(pool.store / "sea/a", tmp_path / "copy"), "--run", "b")
+    shutil.copytree(pool.store / "sea/a", tmp_path / "copy")
+    pool.run("restore", "sea", "--from", tmp_path / "copy", "--run", "b")
     assert names(pool, "sea.over2") == ["b", "a"]
 
 

@@ -89,13 +89,13 @@ def test_a_script_that_restarts_its_solver_mixes_no_step(shared_pool, options, e
     assert steps(shared_pool, name) == [[]]
 
 
-@pytest.mark.parametrize("name, options, failure", [("exit", [], "sys.exit(1)"), ("kill", [], "os.abort()"),
-                                                    ("exec", ["--exec"], "os._exit(1)")])
-def test_scripts_of_ranks_that_restart_their_solver_mix_no_step(shared_pool, tmp_path, name, options, failure):
+@pytest.mark.parametrize("name, options, end", [("exit", [], "sys.exit(1)"), ("kill", [], "os.abort()"),
+                                                ("exec", ["--exec"], "os._exit(1)")])
+def test_scripts_of_ranks_that_restart_their_solver_mix_no_step(shared_pool, tmp_path, name, options, end):
     """Rank 1's first program dies before it opens the run, and rank 0's script does not try again."""
     name = f"scripts {name}"
     first, second = (shlex.join(command(shared_pool, name, text)) for text in (
-        f"rank and {failure}\nstart(2); put([0], rank, value=1)", "start(2); put([0], rank, value=2)"))
+        f"rank and {end}\nstart(2); put([0], rank, value=1)", "start(2); put([0], rank, value=2)"))
     ended = job(*judged(MPICH, *options), "-n", 2, "sh", "-c", f"ulimit -c 0; {first} || {second}",
                 TMPDIR=tmp_path)
     if not options:
@@ -107,8 +107,8 @@ def test_but_they_may_run_tools_that_load_the_library(shared_pool, tmp_path):
     """One fails in every rank, as a look for a checkpoint may, and another runs in only one."""
     fails, passes, solver = (shlex.join(command(shared_pool, "tools", text))
                              for text in ("sys.exit(1)", "", "start(2); put([0], rank)"))
-    assert_quiet(job(*judged(MPICH), "-n", 2, "sh", "-c", f'{fails}; [ "$PMI_RANK" = 1 ] || {passes}; {solver}',
-                     TMPDIR=tmp_path))
+    text = f'{fails}; [ "$PMI_RANK" = 1 ] || {passes}; {solver}'
+    assert_quiet(job(*judged(MPICH), "-n", 2, "sh", "-c", text, TMPDIR=tmp_path))
     assert steps(shared_pool, "tools") == [[0]] and not list(tmp_path.glob("tidepool-r*"))
 
 
