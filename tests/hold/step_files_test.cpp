@@ -59,5 +59,26 @@ TEST(FindPacked, ReadsTheIndexesSideBySideAndPassesOverADamagedOne) {
   EXPECT_EQ(found, (std::vector<Slot>{2, 3}));
 }
 
+// As a writer leaves it whose sync of the folder has failed.
+TEST(UnconfirmedPack, LetsNoCopyGoAndIsWrittenAgainForAnAssembler) {
+  const ScratchFolder scratch;
+  const std::unique_ptr<Store> store = must(open_store(scratch.path));
+  const Record record = sample_records()[0];
+  const StepName step{{"sim", "0"}, 0};
+  const std::set<RecordVersion> wanted{version_of(record.header)};
+  const std::filesystem::path folder = scratch.path / layout::step_folder(step.run, 0);
+  must(store->put(layout::step_file(step.run, 0, "a.pack"), encode_pack({&record, 1})));
+  EXPECT_EQ(vouched_pack(*store, step, "a.pack", "b.pack"), "a.pack");
+  std::filesystem::create_hard_link(folder / "a.pack", folder / ".tmp-pack-1");
+
+  EXPECT_TRUE(must(find_safe(*store, step, wanted, "")).empty());
+  EXPECT_FALSE(must(find_packed(*store, step, wanted, {""})).at(*wanted.begin()).is_safe);
+  EXPECT_EQ(vouched_pack(*store, step, "a.pack", "b.pack"), "b.pack");
+  EXPECT_EQ(must(find_safe(*store, step, wanted, "")), wanted);
+
+  std::filesystem::resize_file(folder / "a.pack", std::filesystem::file_size(folder / "a.pack") - 1);
+  EXPECT_EQ(vouched_pack(*store, step, "a.pack", "c.pack").error().code, Code::kCorrupt);
+}
+
 }  // namespace
 }  // namespace tp

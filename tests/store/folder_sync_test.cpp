@@ -1,5 +1,4 @@
 // A folder store whose syncs are late or fail.
-#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -11,6 +10,7 @@ namespace {
 thread_local const std::function<bool()>* before_sync = nullptr;
 thread_local int sync_error = EIO;
 thread_local const std::function<void()>* before_next_file_sync = nullptr;
+thread_local int files_that_fit = INT_MAX;
 
 }  // namespace
 
@@ -23,6 +23,10 @@ extern "C" int fsync(int fd) {
 
 extern "C" int fdatasync(int fildes) {
   if (const auto* act = std::exchange(before_next_file_sync, nullptr)) (*act)();
+  if (files_that_fit-- <= 0) {
+    errno = ENOSPC;
+    return -1;
+  }
   return static_cast<int>(::syscall(SYS_fdatasync, fildes));
 }
 
@@ -101,16 +105,58 @@ TEST_F(FolderSync, SoIsOneWhoseWriterHasYetToNoteTheFailure) {
   }
 }
 
-TEST_F(FolderSync, ExpectedFailureSoIsAPack) {
-  bool was_trusted = false;
-  hook = [&, has_failed = false]() mutable {
-    if (std::exchange(has_failed, true)) return true;
-    const ino_t unsynced = inode_of("m/pack");
-    was_trusted = other->list("m") && other->sync("m") && inode_of("m/pack") == unsynced;
+TEST_F(FolderSync, APackIsConfirmedOnlyOnceItsWritersOwnSyncHasSucceeded) {
+  for (const bool succeeds : {false, true, false, true}) {  // The later ones replace a pack.
+    hook = [&, is_writers = true]() mutable {
+      if (!std::exchange(is_writers, false)) return true;
+      EXPECT_TRUE(other->list("m") && other->read_all("m/a.pack") && other->sync("m"));
+      EXPECT_EQ(other->confirm("m/a.pack"), false);
+      return succeeds;
+    };
+    EXPECT_EQ(writer->put("m/a.pack", text("new")).has_value(), succeeds);
+    EXPECT_TRUE(other->list("m") && other->sync("m"));
+    EXPECT_EQ(other->confirm("m/a.pack"), succeeds);
+  }
+  EXPECT_EQ(other->confirm("m/absent.pack"), false);
+}
+
+TEST_F(FolderSync, ABackupsHardLinkLeavesAPackConfirmed) {
+  must(writer->put("m/a.pack", text("new")));
+  std::filesystem::create_hard_link(scratch / "m/a.pack", scratch / "backup");
+  EXPECT_EQ(other->confirm("m/a.pack"), true);
+}
+
+TEST_F(FolderSync, ACreatedFileThatThereIsNoRoomToWriteAgainIsNotConfirmed) {
+  hook = [&, is_writers = true]() mutable {
+    if (!std::exchange(is_writers, false)) return true;
+    files_that_fit = 0;
+    EXPECT_TRUE(other->read_all("m/1") && other->sync("m"));  // Or nothing could be deleted.
+    EXPECT_EQ(other->confirm("m/1"), false);
+    files_that_fit = 1;
+    EXPECT_FALSE(other->create("m/1", text("rival's")));
+    files_that_fit = INT_MAX;
     return false;
   };
-  EXPECT_FALSE(writer->put("m/pack", text("new")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_trusted), "was_trusted");
+  EXPECT_FALSE(writer->create("m/1", text("new")));
+  EXPECT_EQ(other->confirm("m/1"), false);
+  EXPECT_TRUE(other->sync("m"));
+  EXPECT_EQ(other->confirm("m/1"), true);
+}
+
+TEST_F(FolderSync, NorIsOneWhileItsCopyAwaitsItsOwnSync) {
+  hook = [] { return false; };
+  EXPECT_FALSE(writer->create("m/1", text("new")));
+  const ino_t unsynced = inode_of("m/1");
+  int looks = 0;
+  hook = [&] {
+    if (inode_of("m/1") == unsynced) return true;
+    std::filesystem::remove(scratch / "m/.unsynced/1");  // As another helper that has written it again would.
+    EXPECT_EQ(writer->confirm("m/1"), false);
+    return ++looks > 0;
+  };
+  EXPECT_TRUE(other->sync("m"));
+  EXPECT_EQ(looks, 1);
+  EXPECT_EQ(writer->confirm("m/1"), true);
 }
 
 TEST_F(FolderSync, WritingAgainUndoesNoDeletionOrChange) {

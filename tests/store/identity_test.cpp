@@ -13,7 +13,7 @@ TEST(SameBucket, TakesNoKindOfWriteOnceItsIdHasChanged) {
   const std::unique_ptr<Store> bucket = keeping_identity(must(open_store(scratch.path)));
   must(bucket->put("jet/0/steps/0/a", text("pack")));
   must(server->put(kStoreMarker, text("second")));
-  EXPECT_FALSE(bucket->put_leaving("jet/0/steps/0/b", text("pack"), 1));
+  EXPECT_FALSE(bucket->put_leaving("jet/0/steps/0/b", {}, 1));  // It gets no witness, so a look follows it.
   EXPECT_FALSE(bucket->put("jet/0/steps/0/c", text("pack")));
   EXPECT_FALSE(bucket->create("jet/0/manifests/0", text("manifest")));
 }

@@ -53,6 +53,8 @@ int false_answers(uint64_t seed, Guard guard) {
   if (guard == Guard::kOfABucket) store = keeping_identity(std::move(store));
   if (guard == Guard::kOfAFolder) store = must(open_store(place, StoreAge::kMustExist));
 
+  // A bucket's other writes rest on witnesses, which test_lost_volume.py tries.
+  const Buffers contents = guard == Guard::kOfABucket ? Buffers() : text("pack");
   int answers = 0;
   int wrong = 0;
   const auto judge = [&](bool is_true) {
@@ -63,8 +65,8 @@ int false_answers(uint64_t seed, Guard guard) {
     if (guard == Guard::kOfAFolder) before_request();
     const std::string key = fmt::format("{}/{}", folder, call);
     const uint64_t kind = random() % 4;
-    if (kind == 0 && store->put(key, text("pack"))) judge(fs::exists(real / key));
-    if (kind == 1 && store->create(key, text("pack"))) judge(fs::exists(real / key));
+    if (kind == 0 && store->put(key, contents)) judge(fs::exists(real / key));
+    if (kind == 1 && store->create(key, contents)) judge(fs::exists(real / key));
     if (kind == 2) {
       if (const auto listed = store->list(folder))
         judge(std::ranges::count(*listed, "first", &StoreEntry::name) == 1);

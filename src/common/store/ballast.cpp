@@ -93,6 +93,9 @@ class BallastedStore final : public ForwardingStore {
   Result<std::optional<Buffer>> agree(const std::string& key, const Buffer& mine) override {
     return with_room(key, {mine}, [&] { return shard_->agree(key, mine); });
   }
+  Result<bool> confirm(const std::string& key) override {
+    return with_room(key, {}, [&] { return shard_->confirm(key); });
+  }
   std::vector<Store*> parts() override { return {this}; }
 
  private:

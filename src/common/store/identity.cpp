@@ -39,24 +39,24 @@ bool has_saved_data(std::string_view key) {
       [key](const char* folder) { return key.find(folder) != std::string_view::npos; });
 }
 
-// No request can depend on another key. So the id is read after each answer that could let a copy go: about
-// saved data, or that a declaration is absent. Other calls do not wait for a look, but have one beside them
+// The id is read after each answer that could let a copy go and has no witness: a listing of saved data, or
+// that such a file or a declaration is absent. Other calls do not wait for a look, but have one beside them
 // if the last is old.
 class SameBucket final : public ForwardingStore {
  public:
   explicit SameBucket(std::unique_ptr<Store> bucket) : bucket_(std::move(bucket)) {}
 
   Result<> put(const std::string& key, const Buffers& contents) override {
-    return with_looks(key, [&] { return bucket_->put(key, contents); });
+    return write(key, contents, [&] { return bucket_->put(key, contents); });
   }
   Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override {
-    return with_looks(key, [&] { return bucket_->put_leaving(key, contents, free_bytes); });
+    return write(key, contents, [&] { return bucket_->put_leaving(key, contents, free_bytes); });
   }
   Result<bool> create(const std::string& key, const Buffers& contents) override {
-    return with_looks(key, [&] { return bucket_->create(key, contents); });
+    return write(key, contents, [&] { return bucket_->create(key, contents); });
   }
   Result<bool> create_agreed(const std::string& key, const Buffers& contents) override {
-    return with_looks(key, [&] { return bucket_->create_agreed(key, contents); });
+    return write(key, contents, [&] { return bucket_->create_agreed(key, contents); });
   }
   Result<std::optional<Buffer>> agree(const std::string& key, const Buffer& mine) override {
     return with_looks(key, [&] { return bucket_->agree(key, mine); });
@@ -93,6 +93,13 @@ class SameBucket final : public ForwardingStore {
     auto answer = (is_in_doubt() ? look() : Result<>()).and_then(call);
     if (const Result<> after = answer ? look() : Result<>(); !after) return fail(after.error());
     return answer;
+  }
+
+  // The bucket itself shows that such a file is on the store's volume: see s3_witness.hpp.
+  template <class Call>
+  std::invoke_result_t<Call> write(const std::string& key, const Buffers& contents, const Call& call) {
+    if (!has_saved_data(key) || total_size(contents) == 0) return with_looks(key, call);
+    return (is_in_doubt() ? look() : Result<>()).and_then(call);
   }
 
   bool is_in_doubt() {

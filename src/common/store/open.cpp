@@ -22,6 +22,7 @@ Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge
     return parse_s3_location(location, process_environment)
         .map([&](S3Location bucket) {
           bucket.throttling_limit = throttling_limit;
+          bucket.uses_witnesses = age == StoreAge::kMustExist;
           return make_s3_store(std::move(bucket));
         })
         .map(make_agreeing_store)

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/format/layout.hpp"
 #include "common/store/keys.hpp"
 
 namespace tp {
@@ -18,6 +19,7 @@ constexpr size_t kListingBytes = size_t{32} << 10;
 // the files that must be written again. It need not be durable: it matters only while the cache lasts.
 constexpr const char* kUnsynced = ".unsynced";
 constexpr const char* kTemporary = ".tmp-";
+constexpr const char* kTemporaryPack = ".tmp-pack-";
 
 struct NoHardLinks : std::error_category {
   [[nodiscard]] const char* name() const noexcept override { return "link"; }
@@ -41,6 +43,17 @@ SystemResult<bool> link_exclusively(int folder, const std::string& temporary, co
   if (errno != EEXIST) return last_error();
   // NFS repeats a request whose reply was lost, so the winner too can get EEXIST.
   return has_another_name(folder, temporary);
+}
+
+// As a rename would, but the file keeps its temporary name too.
+SystemResult<bool> link_in_place(int folder, const std::string& temporary, const std::string& name) {
+  return link_exclusively(folder, temporary, name).and_then([&](bool was_free) -> SystemResult<bool> {
+    if (was_free) return true;
+    const std::string third = kTemporaryPack + random_name();
+    return link_exclusively(folder, temporary, third)
+        .and_then([&](bool) { return outcome_of(::renameat(folder, third.c_str(), folder, name.c_str())); })
+        .map([] { return true; });
+  });
 }
 
 SystemResult<> check_room(const Descriptor& folder, uint64_t bytes, uint64_t leaves_free) {
@@ -82,17 +95,29 @@ SystemResult<> take_place_of(const Descriptor& folder, const std::string& copy, 
 
 SystemResult<> write_again(const Descriptor& folder, const std::string& name) {
   const std::string copy = kTemporary + random_name();
+  const std::string second_name = kTemporary + random_name();
+  const auto own = open_folder(folder, "");
+  if (!own) return tl::unexpected(own.error());
   // While it is open, no other file can get its inode number.
   const auto placed = Descriptor::open(folder.number(), name, O_RDONLY).and_then([&](const Descriptor& file) {
     return read_range(file, 0, UINT64_MAX)
         .and_then([&](const Buffer& bytes) { return write_temporary(folder, copy, {bytes}, 0, 0); })
-        .and_then([&] { return identity_of(file, ""); })
+        .and_then([&] { return link_exclusively(folder.number(), copy, second_name); })
+        .and_then([&](bool /*is_linked*/) { return identity_of(file, ""); })
         .and_then([&](const FileIdentity& original) { return take_place_of(folder, copy, name, original); });
   });
-  const auto synced = placed.and_then([&] { return sync_folder(folder); });
-  if (placed && !synced) note_unsynced(folder.number(), name);
+  const auto synced = placed.and_then([&] { return sync_folder(*own); });
+  if (!placed || synced || note_unsynced(folder.number(), name))
+    ::unlinkat(folder.number(), second_name.c_str(), 0);
   ::unlinkat(folder.number(), copy.c_str(), 0);
   return !placed && is_absent(placed.error()) ? SystemResult<>() : synced;
+}
+
+SystemResult<> sync_anothers_file(const Descriptor& folder, const std::string& name) {
+  const bool is_in_doubt = has_another_name(folder.number(), name);
+  return (is_in_doubt ? confirm_created_files(folder, IfFull::kFail) : SystemResult<>()).and_then([&] {
+    return sync_files(folder);
+  });
 }
 
 }  // namespace
@@ -125,23 +150,51 @@ SystemResult<> sync_files(const Descriptor& folder) {
   return {};
 }
 
-SystemResult<> confirm_created_files(const Descriptor& folder) {
+SystemResult<> confirm_created_files(const Descriptor& folder, IfFull if_full) {
   constexpr std::chrono::milliseconds kMoment(50);  // Most such writers are only in their sync.
   const auto names = open_folder(folder, "").and_then(read_names);
   if (!names) return tl::unexpected(names.error());
   for (const std::string& temporary : *names) {
-    if (!temporary.starts_with(kTemporary) || !has_another_name(folder.number(), temporary)) continue;
+    if (!temporary.starts_with(kTemporary) || is_of_a_pack(temporary)) continue;
+    if (!has_another_name(folder.number(), temporary)) continue;
     if (auto synced = sync_folder(folder); !synced) return synced;
     if (has_another_name(folder.number(), temporary)) std::this_thread::sleep_for(kMoment);
     const auto file = identity_of(folder, temporary);
     if (!file || !has_another_name(folder.number(), temporary)) continue;
     const auto name = std::ranges::find_if(*names, [&](const std::string& other) {
-      return other != temporary && identity_of(folder, other) == file;
+      return !other.starts_with(kTemporary) && identity_of(folder, other) == file;
     });
     const auto written = name == names->end() ? SystemResult<>() : write_again(folder, *name);
-    if (!written && written.error().value() != ENOSPC && written.error().value() != EDQUOT) return written;
+    const bool is_full = !written && (written.error().value() == ENOSPC || written.error().value() == EDQUOT);
+    if (!written && (!is_full || if_full == IfFull::kFail)) return written;
   }
   return {};
+}
+
+bool is_of_a_pack(std::string_view name) {
+  return name.ends_with(layout::kPackSuffix) || name.starts_with(kTemporaryPack);
+}
+
+// In the order in which a writer leaves its traces. Opening the file makes NFS count its names afresh.
+SystemResult<bool> has_its_writers_word(const Descriptor& folder, const std::string& name) {
+  const auto file = Descriptor::open(folder.number(), name, O_RDONLY);
+  struct stat status {};
+  if (!file || ::fstat(file->number(), &status) < 0)
+    return file ? last_error() : tl::unexpected(file.error());
+  if (status.st_nlink == 0) return false;
+  if (status.st_nlink > 1) {  // The other name may be a backup's.
+    const auto names = open_folder(folder, "").and_then(read_names);
+    if (!names) return tl::unexpected(names.error());
+    for (const std::string& other : *names) {
+      if (!other.starts_with(kTemporary)) continue;
+      const auto its = identity_of(folder, other);
+      if (!its && !is_absent(its.error())) return tl::unexpected(its.error());
+      if (its == FileIdentity{status.st_dev, status.st_ino}) return false;
+    }
+  }
+  const auto note = identity_of(folder, fmt::format("{}/{}", kUnsynced, name));
+  if (!note && !is_absent(note.error())) return tl::unexpected(note.error());
+  return !note;
 }
 
 SystemResult<> sync_for_reader(const Descriptor& folder, const std::string& path) {
@@ -181,18 +234,20 @@ void widen_mode(const Descriptor& file, mode_t least) {
 SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
                               IfPresent if_present, uint64_t leaves_free, mode_t least_mode) {
   const int at = folder.number();
-  const std::string temporary = kTemporary + random_name();
+  // Linux reports a failed write once to each descriptor, so another thread's sync must not take this one's.
+  const auto own = open_folder(folder, "");
+  if (!own) return tl::unexpected(own.error());
+  const bool is_pack = if_present == IfPresent::kReplace && is_of_a_pack(name);
+  const std::string temporary = (is_pack ? kTemporaryPack : kTemporary) + random_name();
   const auto named = write_temporary(folder, temporary, contents, leaves_free, least_mode).and_then([&] {
     if (if_present == IfPresent::kKeep) return link_exclusively(at, temporary, name);
+    if (is_pack) return link_in_place(at, temporary, name);
     return outcome_of(::renameat(at, temporary.c_str(), at, name.c_str())).map([] { return true; });
   });
-  const auto synced = named.and_then([&](bool ours) {
-    if (ours) return sync_folder(folder);
-    const auto confirmed = has_another_name(at, name) ? confirm_created_files(folder) : SystemResult<>();
-    return confirmed.and_then([&] { return sync_files(folder); });
-  });
-  const bool is_unnoted = named.value_or(false) && !synced && !note_unsynced(at, name);
-  if (!named || (if_present == IfPresent::kKeep && !is_unnoted)) ::unlinkat(at, temporary.c_str(), 0);
+  const auto synced =
+      named.and_then([&](bool ours) { return ours ? sync_folder(*own) : sync_anothers_file(folder, name); });
+  const bool keeps_two_names = named.value_or(false) && !synced && (is_pack || !note_unsynced(at, name));
+  if (!keeps_two_names) ::unlinkat(at, temporary.c_str(), 0);
   return synced.and_then([&] { return named; });
 }
 

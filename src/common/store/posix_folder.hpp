@@ -24,10 +24,18 @@ SystemResult<> sync_folder(const Descriptor& folder);
 // Makes durable every file that the folder shows, also one whose writer's own sync failed.
 SystemResult<> sync_files(const Descriptor& folder);
 
+enum class IfFull : uint8_t { kFail, kPassOver };
+
 // A created file that keeps two names after a sync may have a writer that has yet to note the failure of its
-// own. This writes each such file again, if there is room. It reads the whole folder. Call it before
-// sync_files().
-SystemResult<> confirm_created_files(const Descriptor& folder);
+// own. This writes each such file again. It reads the whole folder. Call it before sync_files().
+SystemResult<> confirm_created_files(const Descriptor& folder, IfFull if_full);
+
+// After a failed sync a second one proves nothing, so only a file's writer can tell that its name is durable.
+// A pack or a created file therefore keeps its temporary name too until its writer's own sync has succeeded.
+// True once that name has gone, unless the writer has noted a failure.
+SystemResult<bool> has_its_writers_word(const Descriptor& folder, const std::string& name);
+// Packs are too large for whoever meets one to write it again. Those that need one ask for its writer's word.
+bool is_of_a_pack(std::string_view name);
 
 // A created file keeps its temporary name too until its folder is synced. Whoever finds one with two names
 // calls this before showing it to anyone. Succeeds for one who may not sync the folder.

@@ -61,8 +61,8 @@ SystemResult<std::vector<StoreEntry>> read_entries(const Descriptor& folder, boo
     if (!found && !is_absent(found.error())) return tl::unexpected(found.error());
     const bool is_folder = S_ISDIR(status.st_mode);
     const uint64_t size = is_folder ? 0 : static_cast<uint64_t>(status.st_size);
+    may_be_unsynced = may_be_unsynced || (!is_folder && status.st_nlink > 1 && !is_of_a_pack(name));
     if (found) entries.push_back({std::move(name), size, is_folder});
-    may_be_unsynced = may_be_unsynced || (!is_folder && status.st_nlink > 1);
   }
   if (may_be_unsynced) {
     if (auto synced = sync_for_reader(folder, ""); !synced) return tl::unexpected(synced.error());
@@ -100,7 +100,7 @@ class Sightings {
     if (!latest_.contains(folder)) return {};
     const uint64_t seen = count_;
     lock.unlock();
-    return confirm_created_files(opened).map([&] {
+    return confirm_created_files(opened, IfFull::kPassOver).map([&] {
       lock.lock();
       if (latest_[folder] <= seen) latest_.erase(folder);
     });
@@ -137,7 +137,7 @@ class PosixStore final : public Store {
       const auto file = afresh(
           root, key, [](const Place& at) { return Descriptor::open(at.base->number(), at.path, O_RDONLY); });
       return file.and_then([&](const Descriptor& opened) {
-        const bool may_be_unsynced = has_two_names(opened);
+        const bool may_be_unsynced = !is_of_a_pack(key) && has_two_names(opened);
         if (may_be_unsynced) note_sighting(folder_of(key));
         const auto synced = may_be_unsynced ? sync_for_reader(root, folder_of(key)) : SystemResult<>();
         return synced.and_then([&] { return read_range(opened, offset, size); });
@@ -177,6 +177,15 @@ class PosixStore final : public Store {
         return in_durable_folder(root, folder, [&](const Descriptor& opened) {
           return sightings_.confirm(folder, opened).and_then([&] { return sync_files(opened); });
         });
+      });
+    }));
+  }
+
+  Result<bool> confirm(const std::string& key) override {
+    if (auto valid = check_key(key); !valid) return fail(valid.error());
+    return empty_if_absent(in_root<bool>("confirm", key, [&](const Descriptor& root) {
+      return find_folder(root, folder_of(key)).and_then([&](const Descriptor& folder) {
+        return has_its_writers_word(folder, fs::path(key).filename());
       });
     }));
   }

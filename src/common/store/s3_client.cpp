@@ -3,6 +3,7 @@
 #include <pugixml.hpp>
 #include <thread>
 
+#include "common/store/keys.hpp"
 #include "common/store/s3_idle.hpp"
 
 namespace tp {
@@ -66,6 +67,22 @@ std::string describe(const S3Response& response, bool is_signed) {
 }  // namespace
 
 std::string error_code_of(const S3Response& response) { return error_part(response, "Code"); }
+
+bool is_no_such_key(const S3Response& response) {
+  return response.status == 404 && error_code_of(response) == "NoSuchKey";
+}
+
+bool is_removed(const S3Response& response) {
+  return response.status == 204 || (response.status == 200 && response.body.empty()) ||
+         is_no_such_key(response);
+}
+
+std::string S3Client::target_of(const std::string& key) const {
+  const std::string object = location_.prefix + key;
+  std::string target;
+  for (const std::string_view part : split(object, '/')) target += '/' + percent_encode(part);
+  return target;
+}
 
 S3Client::S3Client(S3Location location)
     : location_(std::move(location)), gateways_(location_.endpoints.size(), random_()) {}

@@ -13,6 +13,9 @@ namespace tp {
 
 // The S3 error code in a response, such as "NoSuchKey", or "".
 std::string error_code_of(const S3Response& response);
+// Only the server's own word counts: a missing bucket and a proxy's error page are 404 too.
+bool is_no_such_key(const S3Response& response);
+bool is_removed(const S3Response& response);
 
 // Thread-safe. Every request must be safe to repeat.
 class S3Client {
@@ -23,6 +26,7 @@ class S3Client {
   S3Client& operator=(const S3Client&) = delete;
 
   [[nodiscard]] const S3Location& location() const { return location_; }
+  [[nodiscard]] std::string target_of(const std::string& key) const;
   // The first response that `settles` the request. Any other is a failure, but never a permanent one: an
   // operator can mend a bucket or a policy, and a helper must keep its data till then.
   Result<S3Response> send(const S3Request& request, const std::function<bool(const S3Response&)>& settles);

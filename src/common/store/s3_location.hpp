@@ -22,6 +22,7 @@ struct S3Location {
   std::string session_token;
   std::string ca_bundle;
   std::chrono::seconds throttling_limit{};  // As for open_store().
+  bool uses_witnesses = false;              // See s3_witness.hpp.
 };
 
 // The value of an environment variable, or "".

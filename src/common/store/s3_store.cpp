@@ -2,12 +2,13 @@
 
 #include <atomic>
 #include <optional>
-#include <pugixml.hpp>
 
 #include "common/store/contents_check.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/s3_checksums.hpp"
 #include "common/store/s3_client.hpp"
+#include "common/store/s3_listing.hpp"
+#include "common/store/s3_witness.hpp"
 #include "common/store/store_root.hpp"
 
 namespace tp {
@@ -22,16 +23,6 @@ bool is_stored(const S3Response& response) {
 
 bool refuses_a_header(const S3Response& response) {
   return response.status == 501 || (response.status == 400 && error_code_of(response).starts_with("Invalid"));
-}
-
-// Only the server's own word counts: a missing bucket and a proxy's error page are 404 too.
-bool is_no_such_key(const S3Response& response) {
-  return response.status == 404 && error_code_of(response) == "NoSuchKey";
-}
-
-bool is_removed(const S3Response& response) {
-  return response.status == 204 || (response.status == 200 && response.body.empty()) ||
-         is_no_such_key(response);
 }
 
 // Of the last byte to ask for. No range is empty.
@@ -62,58 +53,12 @@ Buffer part_of(const Buffer& bytes, uint64_t offset, uint64_t size) {
   return bytes.slice(start, std::min(size, bytes.size() - start));
 }
 
-struct Page {
-  std::vector<StoreEntry> entries;
-  std::string next_token;  // Empty on the last page.
-};
-
-// Nothing if the body is no listing.
-std::optional<Page> read_page(const Buffer& body, const std::string& prefix) {
-  pugi::xml_document document;
-  if (!document.load_buffer(body.data(), body.size())) return std::nullopt;
-  const pugi::xml_node listing = document.child("ListBucketResult");
-  Page page;
-  const auto add = [&](std::string_view key, uint64_t size, bool is_folder) {
-    if (is_folder && key.ends_with('/')) key.remove_suffix(1);
-    // Some tools mark a folder with an object named like the prefix itself.
-    if (key.size() <= prefix.size() || !key.starts_with(prefix)) return;
-    page.entries.push_back({std::string(key.substr(prefix.size())), size, is_folder});
-  };
-  for (const pugi::xml_node& file : listing.children("Contents")) {
-    if (file.child("Key").empty() || file.child("Size").empty()) return std::nullopt;
-    add(file.child_value("Key"), file.child("Size").text().as_ullong(), false);
-  }
-  for (const pugi::xml_node& folder : listing.children("CommonPrefixes"))
-    add(folder.child_value("Prefix"), 0, true);
-  const bool has_more = listing.child("IsTruncated").text().as_bool();
-  if (has_more) page.next_token = listing.child_value("NextContinuationToken");
-  if (listing.empty() || (has_more && page.next_token.empty())) return std::nullopt;
-  return page;
-}
-
 class S3Store final : public Store {
  public:
   explicit S3Store(S3Location location) : client_(std::move(location)) {}
 
-  // A server that has verified a CRC repeats it in its answer. Until one has, MD5 goes with it.
   Result<> put(const std::string& key, const Buffers& contents) override {
-    if (const Crc known = crc_; known != Crc::kUnsupported && total_size(contents) >= kLeastCrcBytes) {
-      const std::string crc = crc32_text(contents);
-      const S3Request request{
-          .method = "PUT", .headers = {"x-amz-checksum-crc32: " + crc}, .body = &contents};
-      const auto settles = [](const S3Response& answer) {
-        return is_stored(answer) || refuses_a_header(answer);
-      };
-      const Result<S3Response> response = known == Crc::kVerified
-                                              ? send("write", key, request, settles)
-                                              : send_with_md5("write", key, request, settles);
-      if (!response) return fail(response.error());
-      const bool is_verified = is_stored(*response) && response->crc32 == crc;
-      if (!is_verified || known == Crc::kUntried) crc_ = is_verified ? Crc::kVerified : Crc::kUnsupported;
-      if (is_verified || (is_stored(*response) && known == Crc::kUntried)) return {};
-    }
-    return send_with_md5("write", key, {.method = "PUT", .body = &contents}, is_stored)
-        .map([](const S3Response&) {});
+    return write("write", key, contents, [&] { return put_checked(key, contents); }).map([](bool) {});
   }
 
   // Always with MD5: a file that has been created unchecked cannot be written again.
@@ -121,9 +66,8 @@ class S3Store final : public Store {
     const auto settles = [](const S3Response& response) {
       return response.status == 412 || is_stored(response);
     };
-    return send_with_md5("create", key, {.method = "PUT", .headers = {"If-None-Match: *"}, .body = &contents},
-                         settles)
-        .map(is_stored);
+    const S3Request request{.method = "PUT", .headers = {"If-None-Match: *"}, .body = &contents};
+    return write("create", key, contents, [&] { return send_with_md5("create", key, request, settles); });
   }
 
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
@@ -136,6 +80,10 @@ class S3Store final : public Store {
       return (is_ranged || answer.status != 416) && settles_read(answer, offset, last);
     });
     if (!response) return fail(response.error());
+    if (response->status == 200 || response->status == 206) {
+      if (const Result<> shown = witness_.note_read(key, *response); !shown)
+        return failure("read", key, shown.error());
+    }
     if (response->status == 200) return part_of(response->body, offset, size);
     if (response->status == 206) return part_of(response->body, 0, size);
     if (response->status == 416) return Buffer();  // The range starts past the end.
@@ -144,23 +92,14 @@ class S3Store final : public Store {
 
   Result<std::vector<StoreEntry>> list(const std::string& folder) override {
     if (auto valid = check_folder(folder); !valid) return fail(valid.error());
-    const std::string prefix = client_.location().prefix + (folder.empty() ? "" : folder + '/');
+    Result<std::vector<S3Entry>> listed = list_prefix(client_, folder.empty() ? "" : folder + '/');
+    if (!listed) return failure("list", folder, listed.error());
     std::vector<StoreEntry> entries;
-    std::string token;
-    do {
-      const std::string resume =
-          token.empty() ? "" : fmt::format("continuation-token={}&", percent_encode(token));
-      std::optional<Page> page;
-      const auto response = client_.send(
-          {.target = fmt::format("?{}delimiter=%2F&list-type=2&prefix={}", resume, percent_encode(prefix))},
-          [&](const S3Response& answer) {
-            page = read_page(answer.body, prefix);
-            return answer.status == 200 && page && (token.empty() || page->next_token != token);
-          });
-      if (!response) return failure("list", folder, response.error());
-      std::ranges::move(page->entries, std::back_inserter(entries));
-      token = std::move(page->next_token);
-    } while (!token.empty());
+    entries.reserve(listed->size());
+    for (S3Entry& one : *listed) {
+      // Some tools mark a folder with an object named like the prefix itself.
+      if (!one.entry.name.empty()) entries.push_back(std::move(one.entry));
+    }
     tidy_listing(entries);
     return entries;
   }
@@ -171,6 +110,12 @@ class S3Store final : public Store {
 
   // An object is durable before it is visible.
   Result<> sync(const std::string& folder) override { return check_folder(folder); }
+
+  Result<bool> confirm(const std::string& key) override {
+    if (auto valid = check_key(key); !valid) return fail(valid.error());
+    const Result<bool> shown = witness_.confirm(key);
+    return shown ? shown : failure("confirm", key, shown.error());
+  }
 
   Result<std::optional<int64_t>> server_unix_ms() override {
     const auto settles = [](const S3Response& answer) { return settles_read(answer, 0, INT64_MAX); };
@@ -187,13 +132,45 @@ class S3Store final : public Store {
     return fmt::format("{}{}/{}{}", kS3Scheme, client_.location().bucket, client_.location().prefix, key);
   }
 
+  // True if the server has stored it.
+  template <class Send>
+  Result<bool> write(std::string_view action, const std::string& key, const Buffers& contents,
+                     const Send& send_it) {
+    if (auto valid = check_key(key); !valid) return fail(valid.error());
+    Witness::Check check = witness_.begin_write(key, total_size(contents));
+    const Result<S3Response> response = send_it();
+    if (!response) return fail(response.error());
+    const Result<> shown = check.end_write(is_stored(*response) ? response->etag : "");
+    if (!shown) return failure(action, key, shown.error());
+    return is_stored(*response);
+  }
+
+  // A server that has verified a CRC repeats it in its answer. Until one has, MD5 goes with it.
+  Result<S3Response> put_checked(const std::string& key, const Buffers& contents) {
+    if (const Crc known = crc_; known != Crc::kUnsupported && total_size(contents) >= kLeastCrcBytes) {
+      const std::string crc = crc32_text(contents);
+      const S3Request request{
+          .method = "PUT", .headers = {"x-amz-checksum-crc32: " + crc}, .body = &contents};
+      const auto settles = [](const S3Response& answer) {
+        return is_stored(answer) || refuses_a_header(answer);
+      };
+      const Result<S3Response> response = known == Crc::kVerified
+                                              ? send("write", key, request, settles)
+                                              : send_with_md5("write", key, request, settles);
+      if (!response) return fail(response.error());
+      const bool is_verified = is_stored(*response) && response->crc32 == crc;
+      if (!is_verified || known == Crc::kUntried) crc_ = is_verified ? Crc::kVerified : Crc::kUnsupported;
+      if (is_verified || (is_stored(*response) && known == Crc::kUntried)) return response;
+    }
+    return send_with_md5("write", key, {.method = "PUT", .body = &contents}, is_stored);
+  }
+
   Result<S3Response> send(std::string_view action, const std::string& key, S3Request request,
                           const std::function<bool(const S3Response&)>& settles) {
     if (request.body != nullptr && !ContentsCheck::passes(*request.body))
       return fail(Code::kUnavailable, "cannot {} {}: it has changed in memory", action, key);
     if (auto valid = check_key(key); !valid) return fail(valid.error());
-    const std::string object = client_.location().prefix + key;
-    for (const std::string_view part : split(object, '/')) request.target += '/' + percent_encode(part);
+    request.target = client_.target_of(key);
     auto response = client_.send(request, settles);
     if (!response) return failure(action, key, response.error());
     return response;
@@ -213,6 +190,7 @@ class S3Store final : public Store {
   }
 
   S3Client client_;
+  Witness witness_{client_};
   std::atomic<Crc> crc_ = Crc::kUntried;
 };
 

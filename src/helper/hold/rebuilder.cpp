@@ -182,7 +182,9 @@ Task<Result<PackedBodies>> Rebuilder::look_in_store(const Round& round) {
       co_await node_.in_store(Lane::kControl, find_packed, round.step, wanted, writers);
   if (!packed) co_return packed;
   std::vector<RecordVersion> stored;
-  for (const auto& [version, place] : *packed) stored.push_back(version);
+  for (const auto& [version, place] : *packed) {
+    if (place.is_safe) stored.push_back(version);
+  }
   stripes_.note_safe(round.step, stored);
   co_return packed;
 }

@@ -75,26 +75,34 @@ Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::
     const auto starts_it = [&](const std::string& prefix) { return file.name.starts_with(prefix); };
     return !file.is_file_ending(layout::kPackSuffix) || std::ranges::none_of(prefixes, starts_it);
   });
-  const auto key_of = [&](size_t pack) {
-    return layout::step_file(step.run, step.step, (*files)[pack].name);
+  struct Pack {
+    std::string key;
+    std::vector<PackEntry> entries;
+    bool is_confirmed = false;
   };
-  std::vector<std::vector<PackEntry>> entries(files->size());
-  const Result<> read = store.overlap(files->size(), [&](size_t pack) {
-    return wanted_entries(store, key_of(pack), wanted).map([&](std::vector<PackEntry> some) {
-      std::erase_if(some, [&](const PackEntry& entry) { return !entry.fits_in((*files)[pack].size); });
-      entries[pack] = std::move(some);
-    });
+  std::vector<Pack> packs(files->size());
+  const Result<> read = store.overlap(files->size(), [&](size_t index) {
+    Pack& pack = packs[index];
+    pack.key = layout::step_file(step.run, step.step, (*files)[index].name);
+    return wanted_entries(store, pack.key, wanted)
+        .and_then([&](std::vector<PackEntry> some) {
+          std::erase_if(some, [&](const PackEntry& entry) { return !entry.fits_in((*files)[index].size); });
+          pack.entries = std::move(some);
+          return pack.entries.empty() ? false : store.confirm(pack.key);
+        })
+        .map([&](bool is_confirmed) { pack.is_confirmed = is_confirmed; });
   });
   if (!read) return fail(read.error());
+  std::ranges::stable_partition(packs, &Pack::is_confirmed);
   PackedBodies found;
-  for (size_t pack = 0; pack < entries.size(); ++pack) {
+  for (const Pack& pack : packs) {
     std::shared_ptr<PackedTogether> among;
-    for (const PackEntry& entry : entries[pack]) {
+    for (const PackEntry& entry : pack.entries) {
       const RecordVersion version = version_of(entry.header);
       if (found.contains(version)) continue;
       if (!among || !entry.spread) among = std::make_shared<PackedTogether>();
-      among->key = key_of(pack);
-      found.emplace(version, PackedBody{among, among->entries.size()});
+      among->key = pack.key;
+      found.emplace(version, PackedBody{among, among->entries.size(), pack.is_confirmed});
       among->entries.push_back(entry);
     }
   }
@@ -121,11 +129,24 @@ Result<std::set<RecordVersion>> find_safe(Store& store, const StepName& step,
   return find_packed(store, step, wanted, {prefix}).map([&](const PackedBodies& packed) {
     std::set<RecordVersion> safe;
     for (const auto& [version, place] : packed) {
+      if (!place.is_safe) continue;
       const Result<Buffer> body = read_body(store, place);
       if (body && check_body(place.among->entries[place.position].header, {*body})) safe.insert(version);
     }
     return safe;
   });
+}
+
+Result<std::string> vouched_pack(Store& store, const StepName& step, const std::string& name,
+                                 const std::string& new_name) {
+  const std::string key = layout::step_file(step.run, step.step, name);
+  const Result<bool> is_confirmed = store.confirm(key);
+  if (is_confirmed != false) return is_confirmed.map([&](bool /*is_confirmed*/) { return name; });
+  return store.read_all(key)
+      .and_then([&](const Buffer& bytes) {
+        return check_pack(bytes).and_then([&] { return put_step_file(store, step, new_name, {bytes}); });
+      })
+      .map([&] { return new_name; });
 }
 
 namespace {

@@ -31,16 +31,23 @@ struct PackedTogether;
 struct PackedBody {
   std::shared_ptr<PackedTogether> among;
   size_t position = 0;
+  bool is_safe = false;  // Its pack is confirmed. Otherwise it serves only to rebuild others from.
 };
 using PackedBodies = std::map<RecordVersion, PackedBody>;
 
-// Where those of `wanted` lie that are durable in packs whose names start with one of `prefixes`.
+// Where those of `wanted` lie that are in packs whose names start with one of `prefixes`.
 Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::set<RecordVersion>& wanted,
                                  const std::set<std::string>& prefixes);
 Result<Buffer> read_body(Store& store, const PackedBody& body);
 // Those of `wanted` that are durable and intact in such a pack, or all if the step is published.
 Result<std::set<RecordVersion>> find_safe(Store& store, const StepName& step,
                                           const std::set<RecordVersion>& wanted, const std::string& prefix);
+
+// For a pack that was found by a listing, and that its writer has not told of. Gives its name if the store
+// confirms it, and else checks it and writes it again as `new_name`. kCorrupt or kNotFound if it is of no
+// use.
+Result<std::string> vouched_pack(Store& store, const StepName& step, const std::string& name,
+                                 const std::string& new_name);
 
 // For a stripe that its holder left in the store: if the store has a parity for each of its records that it
 // lacks, rebuilds those of `missing` into a pack of this name. True if it did.
