@@ -36,4 +36,5 @@ So a block whose values have changed before is no longer put off. Its commit may
 So for such ranks it is neither rare nor small. Each of their attempts begins afresh, and one that meets the slow helper is likely to be lost. This is not fixed.
 `simulation.long_tail` expects one of 20 seeds to show it, and allows 10 s at most.
 
-Seed 112 of `--long-queue` fails the same check, with a link of 290 KB/s and a private uplink whose block waited 13.2 s. Its trace was not read for the cause. It is in `tests/simulation/expected_failures.txt`.
+**Late disks excused a slow link.** In seed 112 of `--long-queue`, a private uplink waited 6.7 s for 4 KB to reach the helper with a link of 290 KB/s. A piece gets twice as long after each hedge, so that it gets through a slow link of its sender's. But most of this piece's hedges had been for receipts from busy disks.
+Now only hedges of copies that had not arrived lengthen the wait for bytes on their way. `LateDisksEarnASlowLinkNoTime` is the test.

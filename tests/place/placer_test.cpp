@@ -53,6 +53,27 @@ TEST_F(Placing, SlowHelpersEarnADeadOneNoTime) {
   EXPECT_LE(patience(), 2 * kMostLate + kQueueSlack);
 }
 
+TEST_F(Placing, LateDisksEarnASlowLinkNoTime) {
+  start_helpers({"a", "b", "c", "d", "e", "f", "g", "h"});
+  patience();
+  for (int hedge = 0; hedge < 5; ++hedge) {
+    offers.back().caller.report_progress(0);
+    offers.back().caller.report_progress(4);
+    patience();
+  }
+  offers.back().caller.report_progress(0);
+  EXPECT_LE(patience(), kMostLate + kQueueSlack);
+}
+
+TEST_F(Placing, AnOverloadDoesNotExcuseAMachineThatTakesNoConnection) {
+  machines_are_dark = true;
+  for (const Address helper : {"a", "b", "c"}) {
+    routes.note_wait(Routes::Wait::kBytes, helper, 800ms, loop.now());
+    routes.note_answer(helper, 1ms, loop.now());
+  }
+  EXPECT_LE(patience(), kMostLate + kQueueSlack);
+}
+
 using Hedging = test::ScriptedPool;
 
 TEST_F(Hedging, ASilentDomainCostsOneHedge) {

@@ -54,12 +54,14 @@ class ScriptedPool : public testing::Test, private Network {
                       Caller(back_, link, frame.call, {}, {})});
   }
   void close(LinkId /*link*/) override {}
+  [[nodiscard]] bool is_connecting(LinkId /*link*/) override { return machines_are_dark; }
 
   bool has_neighbours_;
   Back back_;
   std::vector<Address> links_;
 
  protected:
+  bool machines_are_dark = false;
   std::deque<Offer> offers;
   ManualLoop loop;
   Rpc rpc{loop, *this};

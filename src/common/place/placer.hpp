@@ -119,6 +119,7 @@ class Placer {
     uint32_t refusals = 0;      // By helpers that answer, other than "not now".
     uint32_t hedges = 0;
     uint32_t silences = 0;  // Hedges since any helper last spoke of it.
+    uint32_t stalls = 0;    // Hedges of copies whose bytes had not arrived.
     uint32_t failures = 0;
     std::vector<Instant> refusals_end;  // Since it last waited.
     Instant began;

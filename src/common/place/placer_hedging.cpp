@@ -49,11 +49,12 @@ void Placer::ask_a_witness(Job& job) {
 }
 
 // A piece that has been late more often than helpers may fail gets twice as long each time, so it gets
-// through however slow the link. But a helper that has not said a word gets that only if no other has.
+// through however slow the link. But a helper that has not said a word gets that only if no other has,
+// and one whose link is slow only if other links were: disks that were late are no excuse for it.
 Duration Placer::late_after(const Copy& copy) const {
   const Job& job = copy.job;
-  const uint32_t hedges = copy.flight.is_granted() ? job.hedges : job.silences;
   const bool is_on_its_way = !copy.flight.goes_with_offer() && !copy.flight.has_arrived();
+  const uint32_t hedges = !copy.flight.is_granted() ? job.silences : is_on_its_way ? job.stalls : job.hedges;
   Duration limit =
       routes_.late_after(is_on_its_way ? Routes::Wait::kArrival : Routes::Wait::kBytes, copy.to, loop_.now());
   if (pool_is_slow(job)) return kLongestSilence;
@@ -68,7 +69,9 @@ Duration Placer::late_after(const Copy& copy) const {
     // Two helpers that were slow with such pieces may both have waited for one that is faulty.
     limit = std::min(limit, kMostLate);
   }
-  if (rpc_.is_connecting(copy.control)) return limit;
+  // A kernel takes a connection however busy its helper is.
+  if (rpc_.is_connecting(copy.control))
+    return routes_.has_quick_link(loop_.now()) ? std::min(limit, kMostLate) : limit;
   // One hedge has shown that it is not the helpers, if all of them are as silent as the first.
   if (hedges > 0 && job.in_flight > routes_.failures() && heard_ < job.began && routes_.is_in_view(copy.to))
     return kMemory;
@@ -179,6 +182,7 @@ void Placer::hedge(Copies::iterator found, Instant now) {
   if (link_is_stale) peers_.reset(copy.control);
   if (job.hedges++ == 0 && job.on_headway) job.on_headway();
   if (!copy.flight.is_granted()) ++job.silences;
+  if (!copy.flight.has_arrived()) ++job.stalls;
   routes_.note_failed(copy.to, now);
   if (!job.tried.empty() && !link_is_stale) job.tried.insert(copy.to);
   job.trouble = fmt::format("{}: it is late", copy.to);
