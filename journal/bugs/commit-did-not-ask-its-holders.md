@@ -5,7 +5,7 @@
 **Cause.** A commit asked only the ledger.
 
 **Fix.** Once the vote is decided, the helper that commits asks the holders. It needs one to answer, in the incarnation of its receipt. Only a question that left after the decision counts, and one answer serves for all blocks that wait for that holder.
-A holder that it has seen drain counts too. If the first holder is silent and the second holds any parity, that one is asked for the very block,
+A holder that has drained counts through [its heirs](#a-holder-vouched-for-its-heirs). If the first holder is silent and the second holds any parity, that one is asked for the very block,
 and asks the holders of its stripe in turn. Otherwise the rank [places the block again](../late-holders.md).
 
 **What the first fix got wrong.**
@@ -44,9 +44,21 @@ A second reader tried three ways round it, and none works:
 - *The rank stays on its links to the holders, and takes a closed one for a loss.* A power loss closes none, which is point 3.
 - *SAVED is provisional until `flush`.* That is the further check, and its own answer has the gap.
 
-## Still open
+## A holder vouched for its heirs
 
-A holder that no longer has the block vouches for those that it gave it to. With the store down, a drainer passes its records to two other helpers. If both lose their disks between that and the commit's answer, the block is SAVED with no copy.
-That needs the store's outage, a drain within one send, and two losses at once. It can be closed: the committing helper would have to learn who those helpers are, which the drainer's exit does not tell it.
-Not counting drains would also do, but a shrink would then send blocks twice, and end in doubt on a full link.
-`Confirming.ExpectedFailureTheHelpersThatADrainerPassedABlockToAreAskedToo` shows it.
+A holder that no longer had the block still counted: one that had drained, a drainer that had passed the block on, one that had dropped it as a surplus, and a parity's holder that had heard of any of those. If the helpers that got the block lost their disks before the commit's answer, it was SAVED with no copy.
+
+Each helper now keeps a *bequest*: the last step of each run of which it has left a record, all the helpers that it left any to, and the fewest copies and domains that any record got. Fewer of those heirs than that may be silent, and an heir's own bequest is followed in turn.
+A holder that still runs is asked for the very block first, so the heirs matter only if the block has left within its send.
+
+| How the committing helper learns the heirs | Outcome |
+|---|---|
+| It does not, and the rank places the block again | A shrink would send blocks twice, and end in doubt on a full link. It is now the fallback |
+| It asks the whole pool whether it is there | A thousand connections for one commit, and wrong if an heir was replaced before the asker started |
+| The drainer writes them to etcd | A further write and view for each drain, and no use for a holder that stays |
+| A list of heirs for each record | Exact, but megabytes for a backlog, and a helper that stays could never forget it |
+| One small bequest with each answer, and a drainer's last one to all active helpers | Chosen |
+
+**Cost.** A drainer that was not idle calls each active helper once, and waits up to 0.15 s for a silent one. The commit of a block whose holders have both left records takes one more round trip.
+
+**Tests.** `ConfirmingHeirs` in `tests/publish/presence_test.cpp`.

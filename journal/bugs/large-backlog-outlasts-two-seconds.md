@@ -1,6 +1,6 @@
 # The repair of a large backlog outlasts 2 s
 
-Open. No pool can promise every gap, but the case that was found [can be fixed](#what-a-second-reader-found).
+The case that was found, a backlog that lies idle, [is fixed](#reinforcing-an-idle-backlog). For a burst that has just arrived, [the only fix is to bear two failures](#the-last-burst).
 
 **Found** by the tester of the core, with the store down and over 1 GB on each helper. A second disk that was lost 2 s after the first destroyed blocks.
 
@@ -27,8 +27,33 @@ Point 5 offers two ways to bound X, and there is a third that joins them. Give e
 X then depends on how fast blocks come, and no longer on how long the store has been down. An outage stops no simulation early: it slows them to the pace of that work, and in stripes of six it takes a seventh more room, not a half.
 R can be the speed that the helpers have lately measured. A disk that is far slower just then is a further fault, as is a second loss before the first can be noticed.
 
-Its price is a longer stall in a burst that exceeds R T. Without the BUSY there is no such price, and only the last burst is exposed. Neither is built or measured. So this is a trade that has yet to be made, and the bug stays open.
+## Reinforcing an idle backlog
+
+That is built, without the BUSY. In a pool that bears one failure, a helper that holds over half its cache gives a third copy to each record that it packs, and a second parity to each of its stripes. Holders of two parities already knew how to work together.
+It begins once a record has waited 1 s while the store takes nothing, or else 30 s, and pauses for repair and while blocks press in. So a burst with a sound store costs nothing.
+
+| Option | Outcome |
+|---|---|
+| Three copies of everything | Simplest, but 2.6 times the room of stripes of six |
+| A copy beside the parity | Twice the room, and two records of a stripe may be copied to each other's helpers |
+| Take the room that is kept for repairs | It is too small for that, and the repair of the first loss needs it |
+| Drop the further protection when staging fills | It would go just when the backlog is largest |
+| A second parity or a third copy, in the room of new blocks | Chosen |
+
+**Cost.** In an outage, staging takes an eighth fewer blocks in stripes of six, a quarter fewer in stripes of two, and a third fewer as copies. A second parity reads each record once.
+The `Backlog` tests lose two disks at the same moment, and no block.
+
+## The last burst
+
+What is left is the time until that work is done. The BUSY that would bound it is not a cheaper way than `--failures 2`, but a dearer one:
+
+6. Let a burst give a pair of helpers B bytes, with B far above R T. When its last block is acknowledged, all but R T of them must bear two losses already, by point 3.
+7. So their further protection has crossed the links within the stall. Made by the sender, it costs one more parity for k records. That is `--failures 2`, to within the share R T / B.
+8. Made by helpers after the acknowledgement, it costs at least k + 1 transfers for k records, since a parity depends on every record and they are on k machines. That is as much again as the burst itself.
+9. A burst with B under R T needs no BUSY, and is still lost within the time of point 4.
+
+So a pool that bounds the gap in every burst bears two failures, and pays for it. A pool that is set to bear one cannot. Staging space is bounded too: blocks that fill it have no room for more protection, unless every pool reserves that of `--failures 2`.
 
 **By default** the pool is safe within its promise of one failure. Repair begins at once and never waits for the store, `status` and the metrics give the exposed bytes, and a block that two losses have destroyed is reported, is never published as whole, and is taken again if it is resent.
 
-**Test.** `Repair.ExpectedFailureABacklogOutlivesASecondLossAfterTwoSeconds` gives the other disks 3 s of copying, on the simulated clock. It loses 13 blocks of 60, and may lose at most 30.
+**Test.** `Repair.ExpectedFailureABurstOutlivesASecondLossAfterTwoSeconds` gives the other disks 3 s of copying, on the simulated clock. It loses 13 blocks of 60, and may lose at most 30.

@@ -23,5 +23,9 @@ At first only a helper that was itself full undid its repairs. One that was a re
 
 **Cost.** A helper that keeps pausing has its records copied each time, while room is short. The room is back about 4 s after the pause.
 
-**Left.** With `--failures 2`, the repair of a stripe stays until the store is back, since its parities have been told that they are not needed. Keeping them, and taking records back only on the word of both, would end that.
-`FullStaging.ExpectedFailurePausesLeaveTheRoomToRepairTwoLosses` shows it.
+**Two failures.** The repair of a stripe stayed, since both parities heard that its records had copies, and were dropped. A parity is now kept while a holder of such a record has it. Both take the record back, and its holder releases the copies on the word of both.
+A parity takes nothing back while its fellow is away, or it would later rebuild what has three copies. A restart used to forget the fellow. The records' holders now name it, by the stripe's hash.
+
+**Restarts, again.** A helper that restarted with a spare on its disk no longer knew it for one, and kept it: a pool of four ended with up to 64 records on a helper in place of 27. The test had passed by its draw. Such a copy now goes unless a stripe has asked after it.
+
+`FullStaging.PausesAndRestartsLeaveTheRoomToRepairTwoLosses` is the test.

@@ -151,7 +151,7 @@ TEST_F(Holding, AHolderOfACopyAndAParityDoesNotTellItselfOfARepair) {
   stage(0, 1);
   const RecordVersion version = version_of(writer.record(0, 0, 1).header);
   first.node.rpc.call(first.node.peers.link(first.node.self.address),
-                      StillHolding{first.node.self.id, both[0], {{step, version}}, false, {0}}, {},
+                      StillHolding{first.node.self.id, both[0], {{step, version}}}, {},
                       [](const Result<StillHolding::Reply>& answer) { EXPECT_TRUE(answer); });
   world.scheduler.run_for(50ms);
   size_t notices = 0;

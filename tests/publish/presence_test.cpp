@@ -1,6 +1,4 @@
 // What a commit learns of a block's holders.
-#include <gtest/gtest-spi.h>
-
 #include "helper/hold/vouching.hpp"
 #include "publish/holder_pool.hpp"
 
@@ -29,7 +27,7 @@ class Confirming : public ::testing::Test {
 
   HolderPool pool{"abcdef"};
   Node& asker = pool.holders[3].node;
-  Presence presence{asker};
+  Presence presence{asker, pool.holders[3].depot.bequests()};
   Duration vote_took = 0ms;
 };
 
@@ -66,21 +64,64 @@ TEST_F(Confirming, HoldersThatHaveRestartedMayHaveEmptyDisks) {
 }
 
 TEST_F(Confirming, AHolderThatHasDrainedHasSeenToItsRecords) {
-  ASSERT_TRUE(is_confirmed(20ms));
+  const RecordKey key = pool.key(pool.save(0, 1));
   ASSERT_TRUE(pool.drain(0));
   pool.destroy(1);
   pool.wait(1s);
-  EXPECT_TRUE(is_confirmed(20ms));
+  EXPECT_TRUE(is_confirmed(20ms, key));
 }
 
-// A known issue: journal/bugs/commit-did-not-ask-its-holders.md.
-TEST_F(Confirming, ExpectedFailureTheHelpersThatADrainerPassedABlockToAreAskedToo) {
-  const Slot slot = pool.save(0, 1);
-  pool.hang_store();
+// With the store hung, so that a drainer's records are with other helpers. The asker takes none.
+class ConfirmingHeirs : public Confirming {
+ protected:
+  ConfirmingHeirs() { pool.hang_store(); }
+
+  std::vector<size_t> holders_of(Slot slot) {
+    std::vector<size_t> numbers;
+    for (const char domain : pool.domains_with(slot)) numbers.push_back(domain - 'a');
+    return numbers;
+  }
+
+  // It is confirmed while one copy is left, and not once that has gone.
+  void lose_copies_of(Slot slot) {
+    const std::vector<size_t> heirs = holders_of(slot);
+    ASSERT_EQ(heirs.size(), 2);
+    pool.cut_power(heirs[0]);
+    EXPECT_TRUE(is_confirmed(100ms, pool.key(slot)));
+    pool.cut_power(heirs[1]);
+    EXPECT_FALSE(is_confirmed(1s, pool.key(slot)));
+  }
+
   const sim::Undo asker_gets_no_copy = pool.holders[3].site.full_disk.impose();
+};
+
+TEST_F(ConfirmingHeirs, TheHelpersThatADrainerPassedABlockToAreAskedToo) {
+  const Slot slot = pool.save(0, 1);
   ASSERT_TRUE(pool.drain(0));
-  for (const size_t number : {1, 2, 4, 5}) pool.cut_power(number);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed(1s, pool.key(slot))), "is_confirmed");
+  lose_copies_of(slot);
+}
+
+TEST_F(ConfirmingHeirs, SoAreTheHeirsOfHeirs) {
+  pool.join('g');
+  const Slot slot = pool.save(0, 1);
+  for (const size_t number : {0, 1}) ASSERT_TRUE(pool.drain(number));
+  for (const size_t number : holders_of(slot)) ASSERT_TRUE(pool.drain(number));
+  lose_copies_of(slot);
+}
+
+TEST_F(ConfirmingHeirs, ADrainerThatStillAnswersDoesNotVouchForWhatItHasPassedOn) {
+  const Slot slot = pool.save(0, 1);
+  pool.begin_drain(0);
+  pool.wait(1s);
+  lose_copies_of(slot);
+}
+
+TEST_F(ConfirmingHeirs, AParityDoesNotVouchForARecordThatHasLeftItsStripe) {
+  const Slot slot = pool.save_stripe({0, 2}, 1);
+  const sim::Undo parity_gets_no_copy = pool.holders[1].site.full_disk.impose();
+  ASSERT_TRUE(pool.drain(0));
+  for (const size_t number : {2, 4, 5}) pool.cut_power(number);
+  EXPECT_FALSE(is_confirmed(1s, pool.key(slot)));
 }
 
 TEST_F(Confirming, ParityServesForOneMissingRecordAndNotForTwo) {

@@ -95,7 +95,7 @@ TEST_P(Pace, ARecordWhoseSenderNeverNamedItsPartnerIsProtected) {
 }
 
 // A known issue: journal/bugs/large-backlog-outlasts-two-seconds.md. The two disks that can take it need 3 s.
-TEST(Repair, ExpectedFailureABacklogOutlivesASecondLossAfterTwoSeconds) {
+TEST(Repair, ExpectedFailureABurstOutlivesASecondLossAfterTwoSeconds) {
   HolderPool pool("abcd");
   pool.hang_store();
   for (int i = 0; i < 60; ++i) pool.save(0, 1, 500'000);

@@ -1,6 +1,4 @@
 // The room in staging that repairs need, and take.
-#include <gtest/gtest-spi.h>
-
 #include <numeric>
 
 #include "publish/outage.hpp"
@@ -97,23 +95,38 @@ TEST(FullStaging, RestartsLeaveTheRoomToRepairALoss) {
   }
 }
 
-// A known issue: journal/bugs/pause-used-the-room-for-repairs.md.
-TEST(FullStaging, ExpectedFailurePausesLeaveTheRoomToRepairTwoLosses) {
-  HolderPool pool("");
-  for (size_t i = 0; i < 9; ++i) pool.join(static_cast<char>('a' + i), 16 * kMiB);
-  for (Holder& holder : pool.holders) holder.disk.tells_footprint = true;
+TEST(FullStaging, PausesAndRestartsLeaveTheRoomToRepairTwoLosses) {
+  for (const auto& [helpers, restarts] : {std::pair(9U, false), {9, true}, {6, false}, {6, true}}) {
+    SCOPED_TRACE(fmt::format("{} helpers, restarts: {}", helpers, restarts));
+    HolderPool pool("");
+    for (size_t i = 0; i < helpers; ++i) pool.join(static_cast<char>('a' + i), 16 * kMiB);
+    for (Holder& holder : pool.holders) holder.disk.tells_footprint = true;
+    pool.set_failures(2);
+    pool.break_store();
+    fill_with_stripes(pool, helpers, 2);
+    for (const size_t number : {1, 2, 3, 4, 5}) {
+      restarts ? void(pool.restart(number, 16 * kMiB)) : pause_for(pool, number, 4s);
+      pool.wait(3 * HolderPool::kLease);
+    }
+    for (const size_t lost : {size_t{0}, pool.running().back()}) pool.destroy(lost);
+    pool.wait(3 * HolderPool::kLease);
+    for (const size_t number : pool.running()) EXPECT_EQ(pool.holders[number].depot.bears(), 2);
+    for (int further = 0; further < 2; ++further) pool.destroy(pool.running().front());
+    EXPECT_THAT(pool.lost(), IsEmpty());
+  }
+}
+
+TEST(TwoFailures, ParitiesThatAreKeptForRepairedRecordsGoOnceThoseAreStored) {
+  HolderPool pool("abcdefg");
   pool.set_failures(2);
   pool.break_store();
-  fill_with_stripes(pool, 9, 2);
-  for (const size_t paused : {1, 2, 3, 4, 5}) {
-    pause_for(pool, paused, 4s);
-    pool.wait(3 * HolderPool::kLease);
-  }
-  for (const size_t lost : {0, 6}) pool.destroy(lost);
-  pool.wait(3 * HolderPool::kLease);
-  uint32_t bears = 2;
-  for (const size_t number : pool.running()) bears = std::min(bears, pool.holders[number].depot.bears());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bears, 2), "bears");
+  pool.save_stripe_on({0, 1, 2}, {3, 4});
+  pause_for(pool, 3, 4s);
+  pool.wait(HolderPool::kLease);
+  for (const size_t number : {3, 4}) EXPECT_EQ(pool.holders[number].depot.stripes().by_step().size(), 1);
+  EXPECT_THAT(pool.lost(), IsEmpty());
+  pool.wait(HolderPool::kLease);
+  for (const size_t number : {3, 4}) EXPECT_THAT(pool.holders[number].depot.stripes().by_step(), IsEmpty());
 }
 
 // Helpers 0 and 1 have a record's copies, and 1 and 2 the records of a stripe whose parity is on 3.

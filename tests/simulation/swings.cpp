@@ -30,16 +30,18 @@ Task<> swing(Scene& scene, size_t& domains, bool is_timed) {
   }
 }
 
-// One record of each pack stays until the store has answered.
+// One record of each pack stays until the store has answered. A backlog of over half a cache gets a third
+// copy.
 void surplus_copies_have_gone(Scene& scene) {
   size_t blocks = 0;
   size_t surplus = 0;
+  const bool is_large = scene.cluster.limits().cache_bytes < HelperConfig().cache_bytes;
   for (const Version& version : scene.history.versions) {
     size_t copies = 0;
     for (const Host* host : scene.cluster.running())
       copies += std::ranges::count(host->records.held(), version.label);
     blocks += version.saved ? 1 : 0;
-    surplus += copies - std::min<size_t>(copies, scene.failures + 1);
+    surplus += copies - std::min<size_t>(copies, (is_large ? kMostFailures : scene.failures) + 1);
   }
   const size_t most = scene.cluster.running().size();
   scene.scheduler.require(surplus <= most, "surplus_copies_go", "{} blocks have {} copies too many", blocks,

@@ -14,8 +14,13 @@ constexpr size_t kPreparesAtOnce = 4;  // Batches of one run.
 }  // namespace
 
 CommitDesk::CommitDesk(Node& node, Proposer& proposer, const Signer& signer, RunWaker& runs,
-                       TrafficLog& traffic)
-    : node_(node), proposer_(proposer), signer_(signer), runs_(runs), traffic_(traffic) {
+                       TrafficLog& traffic, const Bequests& bequests)
+    : node_(node),
+      presence_(node, bequests),
+      proposer_(proposer),
+      signer_(signer),
+      runs_(runs),
+      traffic_(traffic) {
   node_.rpc.serve<PrepareBlocks>(Access::kAnyKey, [this](PrepareBlocks request, const Caller& caller) {
     scope_.spawn(answer(std::move(request), caller));
   });

@@ -13,7 +13,8 @@ namespace tp {
 
 class CommitDesk {
  public:
-  CommitDesk(Node& node, Proposer& proposer, const Signer& signer, RunWaker& runs, TrafficLog& traffic);
+  CommitDesk(Node& node, Proposer& proposer, const Signer& signer, RunWaker& runs, TrafficLog& traffic,
+             const Bequests& bequests);
 
  private:
   struct Gate : Semaphore {
@@ -37,7 +38,7 @@ class CommitDesk {
                          Instant came, Instant deadline);
 
   Node& node_;
-  Presence presence_{node_};
+  Presence presence_;
   Proposer& proposer_;
   const Signer& signer_;
   RunWaker& runs_;

@@ -16,7 +16,9 @@ DoYouHave::Reply CopyDesk::answer(const DoYouHave& question) {
             held->partners_with_copies(),
             std::ranges::any_of(item.holders, is_missed),
             held->copying.failures > 0,
-            held->times_counted_on};
+            held->times_counted_on,
+            held->is_reinforced};
+    held->is_reinforced |= item.is_reinforced;
     if (question.purpose != DoYouHave::Purpose::kCount) ++held->times_counted_on;
     held->stays_copied |= item.is_for_good;
     if (!word.misses_a_holder || question.purpose == DoYouHave::Purpose::kDrain)

@@ -20,22 +20,25 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
       disk_watch_(node, journal_, "records", [this] { return any_entry(); }),
       scrubber_(node, journal_, holdings_, stripes_),
       unreadable_(node, holdings_, disk_watch_, write_back_),
-      presence_(node),
       write_back_(node, holdings_, stripes_, late_files_, users, std::move(hooks.intake_load)),
       watchlist_(node, holdings_, write_back_),
       watch_(node, holdings_, write_back_, watchlist_, presence_),
       parity_watch_(node, holdings_, stripes_, presence_),
       take_over_(node, holdings_, stripes_, watchlist_),
       repair_(node, holdings_, stripes_, presence_, watchlist_, take_over_, passing_on_,
-              std::move(hooks.copy_elsewhere)),
+              hooks.copy_elsewhere),
       rebuilder_(node, holdings_, stripes_, presence_, take_over_, write_back_.room(), late_files_),
-      spares_(node, holdings_, stripes_, presence_, watch_, disk_watch_) {
+      spares_(node, holdings_, stripes_, presence_, watch_, disk_watch_),
+      reinforcer_(node, holdings_, stripes_, presence_, write_back_, hooks.copy_elsewhere,
+                  std::bind_front(&Repair::is_busy, &repair_)) {
   stripes_.on_change = [this] {
     parity_watch_.start();
     store_seeker_.start();
     rebuilder_.wake();
     spares_.start();
+    reinforcer_.start();
   };
+  holdings_.on_left = stripes_.on_left = std::bind_front(&Bequests::note_left, &bequests_);
   stripes_.on_doubt = [this] { repair_.wake(); };
   passing_on_.on_order = [this] { repair_.wake(); };
   watchlist_.on_change = [this] {
@@ -51,6 +54,7 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
   holdings_.on_recovered = [this](Held& held) {
     watchlist_.add(held, node_.loop.now() + kStoresTurn);
     repair_.note_bare();
+    reinforcer_.start();
     surplus_.start();
   };
   node_.directory.observe([this, failures = uint32_t{0}]() mutable {
@@ -110,6 +114,7 @@ std::function<void(Result<>)> Depot::admit(uint64_t bytes, Room room, std::funct
     return nullptr;
   }
   return [this, refusal, done = std::move(done)](const Result<>& synced) {
+    bequests_.note_receipt();
     done(node_.draining() ? refusal("is draining") : synced);
   };
 }
@@ -122,6 +127,7 @@ void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done
   const std::vector<HeldRef> added = holdings_.add(std::move(records), std::move(on_synced));
   for (const HeldRef& held : added) held->is_repair = is_repair;
   watch_.await_placing(added);
+  reinforcer_.start();
   surplus_.start();
   if (holdings_.crowded()) write_back_.wake();
 }
@@ -200,19 +206,17 @@ Task<> Depot::rebuild_and_flush(Flush request, Caller caller) {
 void Depot::on_still_holding(const StillHolding& question, const Caller& caller) {
   if (!can_answer(question.to, caller)) return;
   StillHolding::Reply reply;
-  if (question.rows.size() != question.records.size())
-    return caller.refuse({Code::kInvalid, "each record needs the row of its parity"});
   std::map<StepName, std::vector<HeldRef>> by_step;
-  auto row = question.rows.begin();
-  for (const auto& [step, version] : question.records) {
+  for (const auto& [step, version, stripe, row] : question.items) {
+    if (row >= kMaxStripeRows) return caller.refuse({Code::kInvalid, "a stripe has no such parity"});
     const HeldRef held = holdings_.find(step, version);
-    reply.held.push_back(held && held->is_on_disk());
-    if (reply.held.back()) {
-      by_step[step].emplace_back(held)->add_parity(question.from, *row);
-      held->parity_holder = question.from;
-    }
-    reply.copies.push_back(held ? held->partners_with_copies().size() : 0);
-    ++row;
+    StillHolding::Word& word = reply.emplace_back();
+    if (!held || !held->is_on_disk()) continue;
+    by_step[step].emplace_back(held)->add_parity(question.from, row);
+    held->askers.at(row) = {question.from, stripe};
+    const Held::Asker& other = held->askers.at(1 - row);
+    word = {true, static_cast<uint32_t>(held->partners_with_copies().size()),
+            other.stripe == stripe ? other.helper : Incarnation{}};
   }
   for (const auto& [step, records] : by_step) {
     assign(step, records, node_.self.incarnation);
@@ -245,11 +249,12 @@ Task<> Depot::answer_fetch(HeldRef held, Caller caller) {
 }
 
 void Depot::on_given_up(const GivenUp& notice, const Caller& /*caller*/) {
-  if (!notice.heirs.empty()) stripes_.note_safe(notice.step, notice.records, notice.heirs);
+  const bool sender_has_them = std::ranges::count(notice.heirs, notice.from) > 0;
+  if (!notice.heirs.empty()) stripes_.note_safe(notice.step, notice.records, notice.heirs, sender_has_them);
   Holders heirs = notice.heirs;
   std::erase(heirs, node_.self.incarnation);
   // A partner that has completed a repair may not know who else has a parity.
-  const bool is_repair = heirs.size() < notice.heirs.size() && std::ranges::count(heirs, notice.from) > 0;
+  const bool is_repair = heirs.size() < notice.heirs.size() && sender_has_them;
   std::map<Address, std::vector<RecordVersion>> of_parity;
   std::vector<HeldRef> records;
   for (const RecordVersion& version : notice.records) {
@@ -274,7 +279,8 @@ void Depot::on_given_up(const GivenUp& notice, const Caller& /*caller*/) {
 
 void Depot::on_are_you_there(const AreYouThere& question, const Caller& caller) {
   caller.expedite_next();
-  if (can_vouch(question.to, caller)) caller.reply(AreYouThere::Reply{stripes_.has_had_any()});
+  if (can_vouch(question.to, caller))
+    caller.reply(AreYouThere::Reply{stripes_.has_had_any(), bequests_.own()});
 }
 
 void Depot::on_can_you_give(const CanYouGive& question, const Caller& caller) {
@@ -295,14 +301,21 @@ void Depot::on_take_stripe(const TakeStripe& request, const Caller& caller, cons
   if (request.to != node_.self.incarnation) return caller.refuse({Code::kUnavailable, kNotThisHelper});
   const Result<Stripe> stripe = decode_stripe(payload);
   if (!stripe) return caller.refuse(stripe.error());
-  const auto answer = [caller](const Result<>& synced) {
-    caller.reply(synced.map([] { return NoReply(); }));
-  };
+  if (request.fellow != Incarnation{} && full())
+    return caller.refuse({Code::kUnavailable, "the helper has no staging space left"});
+  const auto answer =
+      [this, caller, fellow = request.fellow, hash = hash_of_records(*stripe), row = stripe->row,
+       step = StepName{stripe->run, stripe->members.front().header.step}](const Result<>& synced) {
+        if (const StripeRef held = stripes_.find(step, hash, row); held && fellow != Incarnation{})
+          add_partners(held->fellows, {fellow});
+        caller.reply(synced.map([] { return NoReply(); }));
+      };
   hold(*stripe, answer, request.partners);
 }
 
 void Depot::drain() {
   write_back_.drain();
+  stripes_.drop_spent();
   for (const StepName& step : holdings_.steps()) {
     const std::vector<HeldRef> records = holdings_.of(step);
     for (const HeldRef& held : records) {
@@ -311,7 +324,9 @@ void Depot::drain() {
     write_back_.take_now(step, records);
   }
   passing_on_.start();
-  late_files_.drain([this] { return holdings_.batches().empty() && stripes_.by_step().empty(); });
+  const auto is_empty = [this] { return holdings_.batches().empty() && stripes_.by_step().empty(); };
+  late_files_.drain(is_empty);
+  bequests_.drain([this, is_empty] { return holdings_.recovered() && is_empty(); });
   repair_.wake();
 }
 
@@ -320,6 +335,7 @@ const char* Depot::drain_obstacle() const {
   if (!holdings_.batches().empty()) return "neither the store nor other helpers have taken its records";
   if (!stripes_.by_step().empty()) return "it holds parity for records that are not yet safe without it";
   if (late_files_.keeps_a_drainer()) return "it is writing to the store";
+  if (bequests_.keeps_a_drainer()) return "it is telling the pool who has its records";
   return nullptr;
 }
 

@@ -5,6 +5,7 @@
 #include "helper/hold/parity_watch.hpp"
 #include "helper/hold/partner_watch.hpp"
 #include "helper/hold/rebuilder.hpp"
+#include "helper/hold/reinforcer.hpp"
 #include "helper/hold/repair.hpp"
 #include "helper/hold/scrubber.hpp"
 #include "helper/hold/spares.hpp"
@@ -52,6 +53,7 @@ class Depot {
   [[nodiscard]] bool has_unread_records() const { return holdings_.has_unread_records(); }
 
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
+  [[nodiscard]] const Bequests& bequests() const { return bequests_; }
   [[nodiscard]] const Stripes& stripes() const { return stripes_; }
   [[nodiscard]] uint64_t held_bytes() const { return holdings_.held_bytes() + stripes_.held_bytes(); }
   [[nodiscard]] std::map<RunId, WaitingBytes> to_pack() const { return write_back_.to_pack(); }
@@ -103,7 +105,8 @@ class Depot {
   DiskWatch disk_watch_;
   Scrubber scrubber_;
   UnreadableRecords unreadable_;
-  Presence presence_;
+  Bequests bequests_{node_};
+  Presence presence_{node_, bequests_};
   LateFiles late_files_{node_};
   WriteBack write_back_;
   Watchlist watchlist_;
@@ -115,6 +118,7 @@ class Depot {
   Rebuilder rebuilder_;
   StoreSeeker store_seeker_{node_, stripes_, presence_};
   Spares spares_;
+  Reinforcer reinforcer_;
   Surplus surplus_{node_, holdings_, stripes_, presence_, watch_, disk_watch_};
   CopyDesk copy_desk_{node_, holdings_, write_back_, watchlist_, watch_, presence_};
   Scope scope_;

@@ -47,7 +47,12 @@ struct Held {
   Holders partners;      // Other helpers that are said to have synced it, the latest last.
   // Those of them that have only a parity of its stripe, each with its row.
   std::vector<std::pair<Incarnation, uint32_t>> parities;
-  Incarnation parity_holder{};   // That has last asked after it, also if that has a copy too.
+  struct Asker {
+    Incarnation helper{};
+    uint64_t stripe = 0;
+  };
+  // By row, the holder of a parity that has last asked after it, also if that has a copy too.
+  std::array<Asker, kMaxStripeRows> askers;
   bool doubts_partners = false;  // They are to be asked: it has only heard of one, or has lost one.
   // A stripe that has lost its copy of this record counts on those that are left, so no other parity may
   // replace them. The last one could be on the disk of another of its records.
@@ -55,6 +60,7 @@ struct Held {
   Holders leavers;  // Partners that drain, and have asked this helper to replace their copies or parity.
   uint32_t times_counted_on = 0;     // By others than the one who first brought it here.
   bool is_repair = false;            // A helper has brought it here, after its sender had placed it.
+  bool is_reinforced = false;        // So a third copy is no surplus: see helper/hold/reinforcer.hpp.
   bool is_in_a_pack = false;         // That is being written.
   bool has_only_attributes = false;  // Such records share no pack with others.
 
@@ -125,6 +131,7 @@ class Holdings {
   }
   // Half of the margin, for the blocks of next steps.
   [[nodiscard]] uint64_t lane_bytes() const { return std::min(disk_limit() / 16, room_on_disk()); }
+  [[nodiscard]] uint64_t cache_limit() const { return cache_limit_; }
   [[nodiscard]] bool cache_crowded() const { return cached_bytes_ > cache_limit_ / 2; }
   // For records that are saved already. Those that are not synced yet cannot leave the cache.
   [[nodiscard]] bool full_for_repairs() const { return disk_full() || cached_bytes_ > 2 * cache_limit_; }
@@ -145,6 +152,7 @@ class Holdings {
   [[nodiscard]] uint64_t room_on_disk() const { return journal_.room_on_disk(); }
   [[nodiscard]] uint64_t cached_bytes() const { return cached_bytes_; }
 
+  std::function<void(const StepName&, const Holders& heirs)> on_left;
   std::function<void(Held&)> on_recovered = [](Held& /*held*/) {};
 
  private:

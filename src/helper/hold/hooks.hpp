@@ -9,9 +9,10 @@ namespace tp {
 
 // Why records go to other helpers.
 enum class Errand : uint8_t {
-  kRepair,  // One more copy, in another failure domain if possible. This helper stays their packer.
-  kSpread,  // The same, but only in another domain.
-  kPassOn,  // One more copy, which replaces this helper's and may be in its domain.
+  kRepair,     // One more copy, in another failure domain if possible. This helper stays their packer.
+  kSpread,     // The same, but only in another domain.
+  kPassOn,     // One more copy, which replaces this helper's and may be in its domain.
+  kReinforce,  // One more than the pool's failures need. It gets only the room that a new block would.
 };
 
 // Syncs records of one step on other helpers, apart from the partners that have them all, and tells those

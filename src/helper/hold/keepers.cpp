@@ -2,7 +2,8 @@
 
 namespace tp {
 
-Keepers choose_keepers(std::vector<KnownCopy> copies, const RecordVersion& record, const Directory& pool) {
+Keepers choose_keepers(std::vector<KnownCopy> copies, const RecordVersion& record, const Directory& pool,
+                       size_t enough) {
   std::ranges::sort(copies, {}, [&](const KnownCopy& copy) {
     return std::pair(copy.is_repair, static_cast<uint64_t>(copy.holder) ^ record.bytes);
   });
@@ -13,7 +14,6 @@ Keepers choose_keepers(std::vector<KnownCopy> copies, const RecordVersion& recor
     if (const HelperEntry* helper = pool.helper(copy.holder))
       (domains.insert(helper->identity.domain).second ? apart : near).push_back(copy.holder);
   }
-  const size_t enough = pool.failures() + 1;
   apart.insert(apart.end(), near.begin(), near.end());
   apart.resize(std::min(apart.size(), enough));
   return {std::move(apart), std::min(domains.size(), enough)};

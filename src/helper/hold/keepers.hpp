@@ -18,12 +18,13 @@ struct KnownCopy {
 };
 
 struct Keepers {
-  Holders holders;  // At most f + 1. The first is to pack the record.
+  Holders holders;  // At most `enough`. The first is to pack the record.
   size_t domains = 0;
 };
 
 // As many failure domains as possible, and otherwise the earliest in an order that all helpers derive alike.
 // Copies that the sender placed come first: votes name those, and the room for repairs is reckoned for them.
-Keepers choose_keepers(std::vector<KnownCopy> copies, const RecordVersion& record, const Directory& pool);
+Keepers choose_keepers(std::vector<KnownCopy> copies, const RecordVersion& record, const Directory& pool,
+                       size_t enough);
 
 }  // namespace tp

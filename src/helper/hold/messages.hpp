@@ -6,6 +6,7 @@
 #include "common/format/record.hpp"
 #include "common/protocol/admin.hpp"
 #include "common/protocol/names.hpp"
+#include "helper/hold/bequest.hpp"
 
 namespace tp {
 
@@ -56,14 +57,15 @@ struct AreYouThere {
   static constexpr uint16_t kType = 48;
   struct Reply {
     bool has_parity = false;  // Then it may have given a receipt for a record that it cannot give.
-    MSGPACK_DEFINE(has_parity)
+    Bequest bequest;
+    MSGPACK_DEFINE(has_parity, bequest)
   };
   Incarnation to{};
   MSGPACK_DEFINE(to)
 };
 
-// For records that the helper has given receipts for: whether each is safe, is on its disk, or can be rebuilt
-// from holders that answer now.
+// For records that the helper has given receipts for: whether each is stored, is on its disk, or can be had
+// from heirs or rebuilt from holders that answer now.
 struct CanYouGive {
   static constexpr uint16_t kType = 63;
   using Reply = std::vector<bool>;
@@ -94,11 +96,12 @@ struct DoYouHave {
   struct Item {
     StepName step;
     RecordVersion record;
-    Holders holders;            // That the asker knows to have it.
-    bool wants_copies = false;  // As many as will be missing once the asker has gone.
-    Holders without;            // That have not shown the asker a copy.
-    bool is_for_good = false;   // As Held::stays_copied.
-    MSGPACK_DEFINE(step, record, holders, wants_copies, without, is_for_good)
+    Holders holders;             // That the asker knows to have it.
+    bool wants_copies = false;   // As many as will be missing once the asker has gone.
+    Holders without;             // That have not shown the asker a copy.
+    bool is_for_good = false;    // As Held::stays_copied.
+    bool is_reinforced = false;  // As in Held.
+    MSGPACK_DEFINE(step, record, holders, wants_copies, without, is_for_good, is_reinforced)
   };
   struct Word {
     bool has_it = false;  // Synced.
@@ -107,7 +110,9 @@ struct DoYouHave {
     bool misses_a_holder = false;  // Of the item's, so that it would replace a surplus copy at once.
     bool fails_to_copy = false;
     uint32_t times_counted_on = 0;
-    MSGPACK_DEFINE(has_it, is_repair, partners, misses_a_holder, fails_to_copy, times_counted_on)
+    bool is_reinforced = false;
+    MSGPACK_DEFINE(has_it, is_repair, partners, misses_a_holder, fails_to_copy, times_counted_on,
+                   is_reinforced)
   };
   struct Reply {
     bool drains = false;  // Then nobody may count on it.
@@ -173,24 +178,33 @@ struct TakeStripe {
   static constexpr uint16_t kType = 50;
   using Reply = NoReply;
   Incarnation to{};
-  Holders partners;  // That have it too.
-  MSGPACK_DEFINE(to, partners)
+  Holders partners;      // That have it too.
+  Incarnation fellow{};  // The sender, if it has made this parity to reinforce its own.
+  MSGPACK_DEFINE(to, partners, fellow)
 };
 
 // From the holder of a stripe's parity. It also says what Placed does, which may have been lost or forgotten.
 struct StillHolding {
   static constexpr uint16_t kType = 53;
-  struct Reply {
-    std::vector<bool> held;
-    std::vector<uint32_t> copies;  // Of each, on other helpers.
-    MSGPACK_DEFINE(held, copies)
+  struct Item {
+    StepName step;
+    RecordVersion record;
+    uint64_t stripe = 0;  // The hash of its records.
+    uint32_t row = 0;     // Of the asker's parity.
+    MSGPACK_DEFINE(step, record, stripe, row)
   };
+  struct Word {
+    bool has_it = false;
+    uint32_t copies = 0;   // On other helpers.
+    Incarnation fellow{};  // That has last asked for the same stripe's other parity.
+    MSGPACK_DEFINE(has_it, copies, fellow)
+  };
+  using Reply = std::vector<Word>;
   HelperId to;
   Incarnation from{};
-  std::vector<std::pair<StepName, RecordVersion>> records;
-  bool hurry = false;          // The asker is short of space, or drains.
-  std::vector<uint32_t> rows;  // Of its parity, for each record.
-  MSGPACK_DEFINE(to, from, records, hurry, rows)
+  std::vector<Item> items;
+  bool hurry = false;  // The asker is short of space, or drains.
+  MSGPACK_DEFINE(to, from, items, hurry)
 };
 
 // The reply's payload is the encoded record.

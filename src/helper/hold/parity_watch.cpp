@@ -61,24 +61,25 @@ Task<> ParityWatch::ask(uint64_t disk, Identity helper, std::vector<Watched> rec
   Holder& holder = holders_.at(disk);
   holder = {.asked = node_.loop.now(), .is_asked = true, .incarnation = helper.incarnation};
   StillHolding question{helper.id, node_.self.incarnation, {}, node_.draining() || holdings_.crowded()};
-  for (const auto& [stripe, member] : records) {
-    question.records.emplace_back(stripe->step, member->version);
-    question.rows.push_back(stripe->row);
-  }
+  for (const auto& [stripe, member] : records)
+    question.items.push_back({stripe->step, member->version, stripe->hash, stripe->row});
   const LinkId link = node_.peers.link(helper.address);
   const Result<StillHolding::Reply> answer = co_await node_.rpc.ask(link, question, kPartnerPatience);
   holder.is_asked = false;
   const Instant now = node_.loop.now();
-  const bool is_answered =
-      answer && answer->held.size() == records.size() && answer->copies.size() == records.size();
+  const bool is_answered = answer && answer->size() == records.size();
   holder.is_in_doubt |= !is_answered;
   const bool cannot_wait = drain_began_ && now - std::max(moved_, *drain_began_) > kPartnerPatience;
   for (size_t i = 0; i < records.size(); ++i) {
     const auto& [stripe, member] = records[i];
-    if (!is_answered || !answer->held[i]) {
+    if (!is_answered || !(*answer)[i].has_it) {
       stripes_.note(*stripe, *member, State::kMissing);
     } else {
-      member->copies = answer->copies[i];
+      const auto& [has_it, copies, fellow] = (*answer)[i];
+      member->copies = copies;
+      if (fellow != Incarnation{} && fellow != node_.self.incarnation)
+        add_partners(stripe->fellows, {fellow});
+      stripe->is_surveyed = true;
       stripe->is_left_to_drainer = cannot_wait;
       const bool is_overdue = cannot_wait || now - stripe->since > kLongestTrust;
       stripes_.note(*stripe, *member, is_overdue ? State::kOverdue : State::kWithHolder);

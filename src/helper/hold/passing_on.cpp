@@ -52,7 +52,7 @@ std::optional<Holders> PassingOn::enough_of(const std::vector<KnownCopy>& copies
                                             bool has_tried) {
   const Directory& pool = node_.directory;
   if (copies.size() <= pool.failures()) return std::nullopt;
-  Keepers keepers = choose_keepers(copies, record, pool);
+  Keepers keepers = choose_keepers(copies, record, pool, pool.failures() + 1);
   const bool are_apart = keepers.domains >= std::min<size_t>(pool.failures() + 1, pool.domain_count());
   if (keepers.holders.size() <= pool.failures() || (!are_apart && (!has_tried || pool.view().keeps_apart)))
     return std::nullopt;
@@ -201,7 +201,8 @@ std::optional<PassingOn::Order> PassingOn::order_for(const Held& held) {
   const bool is_overdue = search.sent && is_stalled() && node_.loop.now() - *search.sent >= kPartnerPatience;
   if (search.sent && !copies.empty() && !search.keeper_fails && !is_overdue) return std::nullopt;
   if (enough_of(copies, held.version, order.is_again)) return std::nullopt;
-  Keepers keepers = choose_keepers(std::move(copies), held.version, node_.directory);
+  Keepers keepers =
+      choose_keepers(std::move(copies), held.version, node_.directory, node_.directory.failures() + 1);
   order.partners = std::move(keepers.holders);
   order.partners.resize(std::min<size_t>(order.partners.size(), node_.directory.failures()));
   std::ranges::sort(order.partners);

@@ -11,11 +11,11 @@ namespace {
 constexpr Duration kAskAfter = 1s;
 constexpr Duration kSuspectAfter = 1s;
 constexpr Duration kPresencePatience = 2s;
-constexpr Duration kRemembered = 10min;  // Far longer than a receipt or a commit stays good.
 
 }  // namespace
 
-Presence::Presence(Node& node) : node_(node), news_(node.loop) {
+Presence::Presence(Node& node, const Bequests& bequests)
+    : node_(node), bequests_(bequests), news_(node.loop) {
   node_.directory.observe([this] {
     if (node_.directory.helpers_changed()) note_helpers();
   });
@@ -27,18 +27,8 @@ Presence::Presence(Node& node) : node_(node), news_(node.loop) {
   });
 }
 
-// Only a drain takes an id out of the directory. A restart keeps it, under another incarnation.
 void Presence::note_helpers() {
-  const Instant now = node_.loop.now();
-  if (now >= next_forgetting_) {
-    std::erase_if(drained_, [now](const auto& item) { return now - item.second > kRemembered; });
-    next_forgetting_ = now + kRemembered;
-  }
-  for (const Identity& helper : node_.directory.departed()) {
-    sightings_.erase(helper.incarnation);
-    drained_.erase(helper.incarnation);
-    if (node_.directory.helper(helper.id) == nullptr) drained_[helper.incarnation] = now;
-  }
+  for (const Identity& helper : node_.directory.departed()) sightings_.erase(helper.incarnation);
   news_.notify();
 }
 
@@ -54,7 +44,8 @@ void Presence::ask(Incarnation incarnation, Instant since) {
       sighting.link != 0 && !sighting.answer && node_.loop.now() - sighting.asked < kLookInterval;
   std::multiset<Instant>& unanswered = sighting.unanswered;
   const bool is_asked = !unanswered.empty() && (*unanswered.rbegin() >= since || is_overdue(incarnation));
-  if (has_just_failed || is_asked || unanswered.size() == kCallsAtOnce || answer_since(incarnation, since))
+  if (has_just_failed || is_asked || unanswered.size() == kCallsAtOnce ||
+      answer_since(incarnation, since) != nullptr)
     return;
   const Instant asked = *unanswered.insert(node_.loop.now());
   scope_.spawn(question(incarnation, node_.peers.link(helper->identity.address), asked));
@@ -107,11 +98,16 @@ std::optional<bool> Presence::is_there(Incarnation incarnation) {
   return is_lasting(sighting) ? std::optional(true) : std::nullopt;
 }
 
-std::optional<AreYouThere::Reply> Presence::answer_since(Incarnation helper, Instant since) const {
+const AreYouThere::Reply* Presence::answer_since(Incarnation helper, Instant since) const {
   const auto found = sightings_.find(helper);
-  if (found == sightings_.end() || !is_lasting(found->second) || found->second.asked < since)
-    return std::nullopt;
-  return found->second.answer;
+  if (found == sightings_.end() || !is_lasting(found->second) || found->second.asked < since) return nullptr;
+  return &*found->second.answer;
+}
+
+const Bequest* Presence::bequest_of(Incarnation helper, Instant since) const {
+  if (const Bequest* last = bequests_.last_of(helper)) return last;
+  const AreYouThere::Reply* answer = answer_since(helper, since);
+  return answer != nullptr ? &answer->bequest : nullptr;
 }
 
 }  // namespace tp

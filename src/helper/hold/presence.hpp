@@ -1,5 +1,5 @@
 // Whether the helpers that are said to hold something are still there. A helper that answers in the same
-// incarnation has the same disk, and drops nothing that is not safe elsewhere.
+// incarnation has the same disk, and drops nothing that is not stored or in its bequest.
 #pragma once
 
 #include <set>
@@ -11,24 +11,24 @@ namespace tp {
 
 class Presence {
  public:
-  explicit Presence(Node& node);
+  Presence(Node& node, const Bequests& bequests);
 
   // For repairs, which ask again and again. No if it has left or lost its lease, refuses, or has
   // left a question unanswered for a second. Nothing while the first answer is awaited.
   std::optional<bool> is_there(Incarnation helper);
 
-  // Its answer to a question that was put at `since` or later, on a link that is still open.
-  [[nodiscard]] std::optional<AreYouThere::Reply> answer_since(Incarnation helper, Instant since) const;
+  // Its answer to a question that was put at `since` or later, on a link that is still open, or null.
+  [[nodiscard]] const AreYouThere::Reply* answer_since(Incarnation helper, Instant since) const;
   // Gets such an answer on its way, unless it is there. A helper has only a few questions at a time, whose
   // answers serve all who wait, so call it again at each news.
   void ask(Incarnation helper, Instant since);
   [[nodiscard]] bool has_had_parity(Incarnation helper) const;  // By its last answer.
   // True if its last question has failed, or one is late.
   [[nodiscard]] bool is_overdue(Incarnation helper) const;
-  // True only if this helper has seen it leave.
-  [[nodiscard]] bool has_drained(Incarnation helper) const {
-    return drained_.contains(helper) && node_.directory.helper(helper) == nullptr;
-  }
+  [[nodiscard]] bool has_drained(Incarnation helper) const { return bequests_.last_of(helper) != nullptr; }
+  // From such an answer, or the last if it has drained. Null if there is neither.
+  [[nodiscard]] const Bequest* bequest_of(Incarnation helper, Instant since) const;
+  [[nodiscard]] const Bequest& own_bequest() const { return bequests_.own(); }
   // To be awaited: an answer, or a change in the pool.
   [[nodiscard]] auto news(Instant deadline) { return news_.until(deadline); }
 
@@ -49,9 +49,8 @@ class Presence {
   Task<> question(Incarnation helper, LinkId link, Instant asked);
 
   Node& node_;
+  const Bequests& bequests_;
   std::map<Incarnation, Sighting> sightings_;
-  std::map<Incarnation, Instant> drained_;  // Lately.
-  Instant next_forgetting_;
   Signal news_;
   Scope scope_;
 };

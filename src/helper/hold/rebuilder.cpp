@@ -163,7 +163,7 @@ Task<Result<PackedBodies>> Rebuilder::look_in_store(const Round& round) {
   for (const StripeRef& stripe : round.stripes) stripe->owes_tidying = false;
   if (*published) {
     node_.count("stripes_dropped_as_published");
-    for (const StripeRef& stripe : stripes_.of(round.step)) stripes_.drop(stripe);
+    for (const StripeRef& stripe : stripes_.of(round.step)) stripes_.drop_as_published(stripe);
     co_return PackedBodies();
   }
   std::set<RecordVersion> wanted;

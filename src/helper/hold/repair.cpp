@@ -155,15 +155,20 @@ void Repair::note_copies(const RepairJob& job, Errand errand, const Holders& hol
   if (errand == Errand::kPassOn) return passing_on_.note_sent(records, holders);
   node_.count(errand == Errand::kSpread ? "record_spread" : "record_repaired", records.size());
   for (const HeldRef& held : records) held->add_partners(holders);
-  if (job.partners.empty() || job.partners.size() + holders.size() < node_.directory.failures()) return;
+  const auto has_a_further_parity = [](const HeldRef& held) {
+    return held->is_repair && !held->parities.empty();
+  };
+  if ((job.partners.empty() && std::ranges::none_of(records, has_a_further_parity)) ||
+      job.partners.size() + holders.size() < node_.directory.failures())
+    return;
   GivenUp notice{job.step, {}, node_.self.incarnation, {node_.self.incarnation}};
   for (const Holders& some : {job.partners, holders})
     notice.heirs.insert(notice.heirs.end(), some.begin(), some.end());
-  // Holders of parity hear of it too, and then need not keep that for these records' sake.
+  // Holders of parity hear of it too, and then need not rebuild these records.
   std::vector<HeldRef> kept;
   std::ranges::copy_if(records, std::back_inserter(kept), std::not_fn(is_gone));
   for (const HeldRef& held : kept) notice.records.push_back(held->version);
-  stripes_.note_safe(job.step, notice.records, notice.heirs);
+  stripes_.note_safe(job.step, notice.records, notice.heirs, true);
   for (auto& [address, versions] : by_partner(node_.directory, kept)) {
     notice.records = std::move(versions);
     node_.rpc.tell(node_.peers.link(address), notice);

@@ -19,6 +19,7 @@ class Repair {
   void wake();
   // Of a record with no partner, which the last plan has not seen.
   void note_bare() { plan_.bears = 0; }
+  [[nodiscard]] bool is_busy() const { return urgent_.jobs > 0; }
   // These three as of the last plan.
   [[nodiscard]] uint64_t bytes_to_take() const { return plan_.to_take; }
   [[nodiscard]] Exposed exposure() const { return plan_.exposure; }

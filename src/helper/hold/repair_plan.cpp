@@ -56,7 +56,7 @@ void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
   for (const Incarnation fellow : stripe->fellows) {
     if (missing > 0 && !stripe->is_broken() && presence_.is_there(fellow) != false) fellows.push_back(fellow);
   }
-  const size_t parities = stripe->is_unsound ? 0 : fellows.size() + 1;
+  const size_t parities = stripe->is_unsound ? 0 : std::min(fellows.size() + 1, kMaxStripeRows);
   const size_t spare = parities - std::min(parities, missing);
   uint64_t exposed = 0;
   for (const HeldStripe::Member& member : stripe->members) {
@@ -100,7 +100,9 @@ void RepairPlanner::add_record(RepairPlan& plan, const HeldRef& held) {
   }
   Cover cover = cover_of(*held);
   const bool lacks_a_copy = cover.lack == Cover::Lack::kCopy;
-  const size_t bears = std::max(cover.partners.size(), lacks_a_copy ? parities_of(*held) : 0);
+  const size_t parities =
+      lacks_a_copy ? std::min<size_t>(parities_of(*held), node_.directory.failures() - 1) : 0;
+  const size_t bears = std::max(cover.partners.size(), parities);
   if (cover.lack != Cover::Lack::kNothing) plan.bears = std::min(plan.bears, bears);
   note_exposure(plan, held->exposed_since, lacks_a_copy && bears == 0 ? held->size : 0);
   if (node_.draining()) return pass_on(plan, held, lacks_a_copy);
@@ -146,10 +148,10 @@ void RepairPlanner::note_exposure(RepairPlan& plan, Instant& since, uint64_t byt
   plan.exposure.since = std::min(plan.exposure.since, since);
 }
 
-size_t RepairPlanner::parities_of(const Held& held, const Holders& leavers) {
+size_t RepairPlanner::parities_of(const Held& held) {
   std::set<uint32_t> rows;
   for (const auto& [holder, row] : held.parities) {
-    if (presence_.is_there(holder) != false && std::ranges::count(leavers, holder) == 0) rows.insert(row);
+    if (presence_.is_there(holder) != false) rows.insert(row);
   }
   return rows.size();
 }
@@ -157,9 +159,11 @@ size_t RepairPlanner::parities_of(const Held& held, const Holders& leavers) {
 Cover RepairPlanner::cover_of(const Held& held) { return cover_without(held, {}); }
 
 // A copy and a parity do not add up: two records of a stripe may each be copied to the other's helper.
+// Nor do parities protect a record that was rebuilt, or release a drainer, which must hear of copies.
 Cover RepairPlanner::cover_without(const Held& held, const Holders& leavers) {
-  if (held.repair_due > node_.loop.now() || parities_of(held, leavers) >= node_.directory.failures())
-    return {};
+  const bool is_striped =
+      !held.is_repair && leavers.empty() && parities_of(held) >= node_.directory.failures();
+  if (held.repair_due > node_.loop.now() || is_striped) return {};
   Holders partners = held.partners_with_copies();
   for (const Incarnation leaver : leavers) std::erase(partners, leaver);
   return cover_by(partners, node_, presence_);

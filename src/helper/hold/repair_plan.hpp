@@ -67,7 +67,7 @@ class RepairPlanner {
   void add_record(RepairPlan& plan, const HeldRef& held);
   void pass_on(RepairPlan& plan, const HeldRef& held, bool lacks_a_copy);
   [[nodiscard]] Cover cover_without(const Held& held, const Holders& leavers);
-  [[nodiscard]] size_t parities_of(const Held& held, const Holders& leavers = {});
+  [[nodiscard]] size_t parities_of(const Held& held);
   [[nodiscard]] bool falls_to_one_of(const Holders& others, uint64_t lot) const;
   void note_exposure(RepairPlan& plan, Instant& since, uint64_t bytes) const;
 

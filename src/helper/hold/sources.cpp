@@ -116,6 +116,25 @@ Task<Result<Buffers>> Sources::body_of(StepName step, HeldStripe::Member member)
   co_return fetched->record.body;
 }
 
+Task<Result<Stripe>> Sources::other_parity(StripeRef held) {
+  const auto is_away = [&](const HeldStripe::Member& member) { return is_out_of_reach(held->step, member); };
+  if (std::ranges::any_of(held->members, is_away))
+    co_return fail(Code::kUnavailable, "a record is out of reach");
+  Result<Stripe> stripe = co_await stripes_.load(held);
+  if (!stripe) co_return stripe;
+  Parities sums(stripe->parity.size(), kMaxStripeRows);
+  for (size_t position = 0; position < held->members.size(); ++position) {
+    const Result<Buffers> body = co_await body_of(held->step, held->members[position]);
+    if (!body) co_return fail(body.error());
+    sums.add(position, *body);
+  }
+  if (checksum(sums.row(stripe->row).span()) != checksum(stripe->parity.span()))
+    co_return fail(Code::kCorrupt, "the stripe does not match its records");
+  stripe->row = 1 - stripe->row;
+  stripe->parity = sums.row(stripe->row);
+  co_return stripe;
+}
+
 // Each fellow's parity stands in for one more record: one that cannot be had, or else one that is in doubt.
 Task<Result<Record>> Sources::rebuild(StripeRef held, size_t lost) {
   const Error too_few{Code::kUnavailable, "too much of the stripe is out of reach"};

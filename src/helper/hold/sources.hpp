@@ -27,6 +27,8 @@ class Sources {
 
   // Those of the members at these positions that can be had.
   Task<std::vector<Obtained>> obtain(StripeRef stripe, std::vector<size_t> wanted);
+  // The row that this helper lacks. It needs every record.
+  Task<Result<Stripe>> other_parity(StripeRef held);
 
  private:
   [[nodiscard]] std::vector<Identity> holders_of(const HeldStripe::Member& member);

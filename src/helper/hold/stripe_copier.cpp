@@ -6,6 +6,7 @@ namespace tp {
 
 // With enough holders in different domains, it does not matter where the stripe's records are.
 std::optional<Identity> StripeCopier::choose(const std::vector<Identity>& holders, bool may_share_domain) {
+  std::erase_if(rests_until_, [this](const auto& item) { return item.second <= node_.loop.now(); });
   const std::vector<const HelperEntry*>& ring = node_.directory.ring();
   const uint64_t start = node_.loop.random() >> 1U;
   std::optional<Identity> near;
@@ -21,7 +22,6 @@ std::optional<Identity> StripeCopier::choose(const std::vector<Identity>& holder
 }
 
 Task<bool> StripeCopier::copy(StripeRef held, Cover cover) {
-  std::erase_if(rests_until_, [this](const auto& item) { return item.second <= node_.loop.now(); });
   const bool leaving = node_.draining();
   const bool may_share_domain = cover.lack == Cover::Lack::kCopy &&
                                 (!leaving || node_.directory.domain_count() <= node_.directory.failures());
@@ -63,9 +63,22 @@ Task<bool> StripeCopier::copy_to(StripeRef held, Identity helper) {
   co_return is_taken;
 }
 
-Task<bool> StripeCopier::give(Identity helper, Holders partners, Buffers bytes) {
+std::optional<Identity> StripeCopier::choose_fellow(const HeldStripe& held) {
+  std::vector<Identity> holders{node_.self};
+  for (const HeldStripe::Member& member : held.members) {
+    if (const HelperEntry* helper = helper_with(node_.directory, member.holder, member.disk))
+      holders.push_back(helper->identity);
+  }
+  return choose(holders, true);
+}
+
+Task<bool> StripeCopier::give_to_fellow(Identity helper, const Stripe& other) {
+  return give(std::move(helper), {}, encode_stripe(other), node_.self.incarnation);
+}
+
+Task<bool> StripeCopier::give(Identity helper, Holders partners, Buffers bytes, Incarnation fellow) {
   const LinkId link = node_.peers.link(helper.address, Traffic::kRebuild);
-  const TakeStripe request{helper.incarnation, std::move(partners)};
+  const TakeStripe request{helper.incarnation, std::move(partners), fellow};
   const Inbox<Result<NoReply>> answers(node_.loop);
   const Duration patience = patience_for(total_size(bytes));
   node_.rpc.call(link, request, {patience, std::move(bytes)}, answers.sink());

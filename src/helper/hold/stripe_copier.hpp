@@ -16,10 +16,13 @@ class StripeCopier {
   // True once one more has synced it, or for a drainer enough.
   Task<bool> copy(StripeRef held, Cover cover);
   Task<bool> copy_to(StripeRef held, Identity helper);
+  // For its other parity: a helper that has no part of it, in a further domain if there is one.
+  [[nodiscard]] std::optional<Identity> choose_fellow(const HeldStripe& held);
+  Task<bool> give_to_fellow(Identity helper, const Stripe& other);
 
  private:
   [[nodiscard]] std::optional<Identity> choose(const std::vector<Identity>& holders, bool may_share_domain);
-  Task<bool> give(Identity helper, Holders partners, Buffers bytes);
+  Task<bool> give(Identity helper, Holders partners, Buffers bytes, Incarnation fellow = {});
 
   Node& node_;
   Stripes& stripes_;

@@ -80,17 +80,36 @@ Task<Result<Stripe>> Stripes::load(StripeRef held) {
   co_return bytes.and_then(decode_stripe);
 }
 
-void Stripes::note_safe(const StepName& step, std::span<const RecordVersion> records, const Holders& heirs) {
+void Stripes::note_safe(const StepName& step, std::span<const RecordVersion> records, const Holders& heirs,
+                        bool is_repair) {
   const std::set<RecordVersion> safe(records.begin(), records.end());
   for (const StripeRef& held : of(step)) {
     for (HeldStripe::Member& member : held->members) {
       if (!safe.contains(member.version)) continue;
+      if (!heirs.empty()) on_left(step, heirs);
       member.state = HeldStripe::Member::State::kSafe;
+      member.may_return |= is_repair;
       add_partners(member.heirs, heirs);
     }
-    if (!held->owes_tidying && std::ranges::all_of(held->members, &HeldStripe::Member::is_safe)) drop(held);
+    if (is_spent(*held)) drop(held);
   }
   on_change();
+}
+
+// With two failures, one parity's absence makes all records safe without the other.
+bool Stripes::is_spent(const HeldStripe& held) const {
+  const bool may_serve_again = node_.directory.failures() > 1 && !node_.draining() &&
+                               std::ranges::any_of(held.members, &HeldStripe::Member::may_return);
+  return !held.owes_tidying && !may_serve_again &&
+         std::ranges::all_of(held.members, &HeldStripe::Member::is_safe);
+}
+
+void Stripes::drop_spent() {
+  std::vector<StripeRef> spent;
+  for (const auto& [step, stripes] : by_step_)
+    std::ranges::copy_if(stripes, std::back_inserter(spent),
+                         [this](const StripeRef& one) { return is_spent(*one); });
+  for (const StripeRef& held : spent) drop(held);
 }
 
 void Stripes::note_fellows(const StepName& step, std::span<const RecordKey> records,
@@ -105,7 +124,7 @@ void Stripes::note_fellows(const StepName& step, std::span<const RecordKey> reco
 
 void Stripes::note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Member::State state) const {
   if (member.is_safe() || std::exchange(member.state, state) == state) return;
-  member.was_missing = member.is_missing();
+  member.may_return = member.is_missing();
   held.rebuilding.start_afresh();
   held.storing.start_afresh();
   on_doubt();
@@ -122,6 +141,7 @@ void Stripes::note_check(const StripeRef& held, const Result<>& outcome) const {
 
 void Stripes::drop(const StripeRef& held) {
   if (!held->entry) return;
+  if (!std::ranges::all_of(held->members, &HeldStripe::Member::is_safe)) on_left(held->step, {});
   journal_.release(*std::exchange(held->entry, std::nullopt));
   held_bytes_ -= held->size;
   for (HeldStripe::Member& member : held->members) member.state = HeldStripe::Member::State::kSafe;
@@ -129,6 +149,11 @@ void Stripes::drop(const StripeRef& held) {
   std::erase(stripes->second, held);
   if (stripes->second.empty()) by_step_.erase(stripes);
   on_change();
+}
+
+void Stripes::drop_as_published(const StripeRef& held) {
+  for (HeldStripe::Member& member : held->members) member.state = HeldStripe::Member::State::kSafe;
+  drop(held);
 }
 
 void Stripes::abandon(const StripeRef& held) {

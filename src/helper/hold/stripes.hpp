@@ -26,9 +26,9 @@ struct HeldStripe {
     uint64_t disk = 0;
     Holders heirs;  // That it was passed on to.
     State state = State::kWithHolder;
-    bool awaited = false;  // By an assembler.
-    bool was_missing = false;
-    uint32_t copies = 0;  // Besides its holder's, as that has last said.
+    bool awaited = false;     // By an assembler.
+    bool may_return = false;  // It is safe by a repair, which can be undone: see helper/hold/spares.hpp.
+    uint32_t copies = 0;      // Besides its holder's, as that has last said.
 
     [[nodiscard]] bool is_safe() const { return state == State::kSafe; }
     [[nodiscard]] bool is_missing() const { return state == State::kMissing; }
@@ -41,8 +41,8 @@ struct HeldStripe {
   std::optional<Journal::EntryId> entry;  // Empty once it is dropped.
   uint64_t hash = 0;                      // Of its records.
   uint32_t row = 0;
-  Holders fellows;  // That have its other parities. A restart forgets them, and the parities then meet in the
-                    // store.
+  Holders fellows;  // That have its other parities. After a restart, the holders of its records tell of them.
+  bool is_surveyed = false;         // Those have been asked.
   bool is_outdated = false;         // The pool has been set to bear more failures than it has parities.
   bool owes_tidying = false;        // As Held::owes_tidying.
   bool is_unsound = false;          // Its entry failed its last check.
@@ -75,15 +75,19 @@ class Stripes {
   // kCorrupt if it is damaged.
   Task<Result<Stripe>> load(StripeRef held);
   // Drops the stripes that this leaves with nothing to protect. `heirs` have them now.
-  void note_safe(const StepName& step, std::span<const RecordVersion> records, const Holders& heirs = {});
+  void note_safe(const StepName& step, std::span<const RecordVersion> records, const Holders& heirs = {},
+                 bool is_repair = false);
+  // Drops those that it has kept only for records that now will not return.
+  void drop_spent();
   // The sender's word on who has the other parities of the stripe of these records.
   void note_fellows(const StepName& step, std::span<const RecordKey> records, const Holders& fellows) const;
   // What a check of its entry has shown.
   void note_check(const StripeRef& held, const Result<>& outcome) const;
   // Unless it is safe.
   void note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Member::State state) const;
-  // Only if its records are safe, its step is published, or it is in the store or on enough other disks.
+  // Only if its records are safe, or it is in the store or on enough other disks.
   void drop(const StripeRef& held);
+  void drop_as_published(const StripeRef& held);
   // The same, for one that is damaged or has been left in the store, so that its records may be lost.
   void abandon(const StripeRef& held);
   // These two remember such a stripe while its run is in the pool, since a step may be open for any time.
@@ -100,9 +104,11 @@ class Stripes {
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
 
   std::function<void()> on_change;
+  std::function<void(const StepName&, const Holders& heirs)> on_left;  // A record now rests on them alone.
   std::function<void()> on_doubt;  // A record that is not safe has changed its state.
 
  private:
+  [[nodiscard]] bool is_spent(const HeldStripe& held) const;
   void insert(const Stripe& head, uint64_t size, Journal::EntryId entry, const Holders& partners = {});
 
   Node& node_;

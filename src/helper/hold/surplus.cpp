@@ -46,7 +46,7 @@ std::vector<std::vector<HeldRef>> Surplus::next_records() {
     std::vector<HeldRef> records;
     for (const auto& [version, held] : batch->second) {
       const bool has_moved = held->is_repair || held->repair_due != Instant::max() || held->doubts_partners ||
-                             held->partners.size() > node_.directory.failures();
+                             held->partners.size() >= copies_due(*held);
       if (!has_moved || !held->is_on_disk() ||
           (from && batch->first == from->first && version < from->second))
         continue;
@@ -60,6 +60,10 @@ std::vector<std::vector<HeldRef>> Surplus::next_records() {
     if (resume_at_) break;
   }
   return by_step;
+}
+
+size_t Surplus::copies_due(const Held& held) const {
+  return (held.is_reinforced ? kMostFailures : node_.directory.failures()) + 1;
 }
 
 bool Surplus::may_ask(Incarnation helper) {
@@ -76,7 +80,7 @@ Task<> Surplus::find_doubtful(std::vector<HeldRef> records, std::vector<Count>& 
   for (size_t i = 0; i < records.size(); ++i) {
     add_partners(others[i], records[i]->partners_with_copies());
     std::erase_if(others[i], [this](Incarnation helper) { return !may_ask(helper); });
-    if (std::exchange(records[i]->doubts_partners, false) || others[i].size() > node_.directory.failures())
+    if (std::exchange(records[i]->doubts_partners, false) || others[i].size() >= copies_due(*records[i]))
       counts.push_back({records[i], std::move(others[i])});
   }
 }
@@ -86,12 +90,14 @@ Task<> Surplus::see_to(std::vector<Count> counts) {
   std::vector<Count> own;
   std::vector<Count> others;
   for (Count& count : counts) {
-    if (is_gone(count.held) || count.copies.size() <= node_.directory.failures()) continue;
+    if (is_gone(count.held) || count.copies.size() < copies_due(*count.held)) continue;
     std::vector<KnownCopy> copies = std::exchange(count.copies, {});
     count.to_ask.clear();
     for (const KnownCopy& copy : copies) count.to_ask.push_back(copy.holder);
     copies.push_back({node_.self.incarnation, count.held->is_repair});
-    count.keepers = choose_keepers(std::move(copies), count.held->version, node_.directory).holders;
+    count.keepers =
+        choose_keepers(std::move(copies), count.held->version, node_.directory, copies_due(*count.held))
+            .holders;
     count.times_counted_on = count.held->times_counted_on;
     const bool keeps_it = std::ranges::count(count.keepers, node_.self.incarnation) > 0;
     if (!keeps_it) count.to_ask = count.keepers;
@@ -129,6 +135,7 @@ Task<> Surplus::ask(std::vector<Count>& counts, Purpose purpose) {
 
 void Surplus::take_in(Count& count, Incarnation helper, const DoYouHave::Word& word, bool drains) {
   if (!word.has_it) return watch_.forget_copy(count.held, helper);
+  count.held->is_reinforced |= word.is_reinforced;
   if (drains || word.misses_a_holder) return;
   count.copies.push_back({helper, word.is_repair});
   count.held->add_partners({helper});
@@ -150,7 +157,7 @@ bool Surplus::may_leave_a_stripe(const Count& count) const {
 bool Surplus::is_surplus(const Count& count) {
   const Held& held = *count.held;
   const bool is_counted_on = held.times_counted_on != count.times_counted_on;
-  return count.copies.size() > node_.directory.failures() && !is_counted_on && !held.owes_tidying &&
+  return count.copies.size() >= copies_due(held) && !is_counted_on && !held.owes_tidying &&
          std::ranges::all_of(count.keepers, std::bind_front(&Surplus::may_ask, this));
 }
 

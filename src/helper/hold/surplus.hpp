@@ -3,6 +3,7 @@
 // The same questions correct a holder that has heard of a copy just as it was dropped.
 #pragma once
 
+#include "common/protocol/failures.hpp"
 #include "helper/hold/keepers.hpp"
 #include "helper/hold/meeting_place.hpp"
 #include "helper/hold/partner_watch.hpp"
@@ -32,6 +33,7 @@ class Surplus {
   Task<> run();
   [[nodiscard]] std::vector<std::vector<HeldRef>> next_records();
   Task<> find_doubtful(std::vector<HeldRef> records, std::vector<Count>& counts);
+  [[nodiscard]] size_t copies_due(const Held& held) const;
   [[nodiscard]] bool may_ask(Incarnation helper);
   Task<> see_to(std::vector<Count> counts);
   // Each count then has the copies of those that it was `to_ask`.

@@ -87,7 +87,11 @@ Task<Result<Loaded>> TakeOver::keep(StepName step, std::vector<Obtained> obtaine
   const std::vector<HeldRef> added = holdings_.add(std::move(records), synced.sink());
   for (const HeldRef& held : added) held->is_repair = true;
   const std::optional<Result<>> outcome = co_await synced.within(kPartnerPatience);
-  if (outcome) co_return outcome->map([&] { return adopt_synced(step, std::move(obtained)); });
+  if (outcome) {
+    // It fails as a whole if a drainer has meanwhile left one of them to keepers.
+    Loaded kept = adopt_synced(step, std::move(obtained));
+    co_return *outcome || !kept.held.empty() ? Result<Loaded>(std::move(kept)) : fail(outcome->error());
+  }
   scope_.spawn(adopt_late(step, std::move(obtained), synced));
   for (const HeldRef& held : added) {
     if (node_.draining() && !held->entry) holdings_.drop(held);
@@ -97,16 +101,16 @@ Task<Result<Loaded>> TakeOver::keep(StepName step, std::vector<Obtained> obtaine
 
 Task<> TakeOver::adopt_late(StepName step, std::vector<Obtained> obtained, Inbox<Result<>> synced) {
   ++hung_writes_;
-  const Result<> outcome = co_await synced;
+  co_await synced;
   --hung_writes_;
-  if (outcome) adopt_synced(step, std::move(obtained));
+  adopt_synced(step, std::move(obtained));
 }
 
 Loaded TakeOver::adopt_synced(const StepName& step, std::vector<Obtained> obtained) {
   Loaded kept;
   for (Obtained& one : obtained) {
     const HeldRef held = holdings_.find(step, version_of(one.record.header));
-    if (!held || !held->entry) continue;
+    if (!held || !held->is_on_disk()) continue;
     if (one.holder && one.holder != node_.self.incarnation) held->add_partners({*one.holder});
     kept.held.push_back(held);
     kept.records.push_back(std::move(one.record));

@@ -6,6 +6,61 @@
 namespace tp {
 namespace {
 
+// Whether each record of the step that the bequest may be about is still with a helper that has answered
+// since then. Heirs may have heirs. At each handing on, too few of them must be silent to have had all
+// copies.
+bool heirs_are_there(Node& node, Presence& presence, const Bequest& bequest, const StepName& step,
+                     Instant since) {
+  std::set<Incarnation> seen;
+  size_t silent = 0;
+  std::set<std::string> silent_domains;
+  uint32_t least_copies = UINT32_MAX;
+  uint32_t least_domains = UINT32_MAX;
+  for (std::vector<Bequest> open{bequest}; !open.empty();) {
+    const Bequest next = std::move(open.back());
+    open.pop_back();
+    if (!next.covers(step)) continue;
+    least_copies = std::min(least_copies, next.least_copies);
+    least_domains = std::min(least_domains, next.least_domains);
+    for (const Incarnation heir : next.heirs) {
+      if (!seen.insert(heir).second) continue;
+      if (const Bequest* its = presence.bequest_of(heir, since)) {
+        open.push_back(*its);
+        continue;
+      }
+      presence.ask(heir, since);
+      const HelperEntry* helper = node.directory.helper(heir);
+      ++silent;
+      silent_domains.insert(helper != nullptr ? helper->identity.domain : fmt::format("/{}", silent));
+    }
+  }
+  return silent < least_copies || silent_domains.size() < least_domains;
+}
+
+// Whether helpers, or their heirs, have shown since some moment that they have what they took of one step.
+// It is good until the next wait.
+class Witnesses {
+ public:
+  Witnesses(Node& node, Presence& presence, const StepName& step, Instant since)
+      : node_(node), presence_(presence), step_(step), since_(since) {}
+
+  bool stands_for_all(Incarnation helper) {
+    const auto [known, is_new] = known_.try_emplace(helper);
+    if (!is_new) return known->second;
+    const Bequest* bequest =
+        helper == node_.self.incarnation ? &presence_.own_bequest() : presence_.bequest_of(helper, since_);
+    if (bequest == nullptr) presence_.ask(helper, since_);
+    return known->second = bequest != nullptr && heirs_are_there(node_, presence_, *bequest, step_, since_);
+  }
+
+ private:
+  Node& node_;
+  Presence& presence_;
+  const StepName& step_;
+  Instant since_;
+  std::map<Incarnation, bool> known_;
+};
+
 class Confirmation {
  public:
   Confirmation(Node& node, Presence& presence, StepName step, std::vector<HeldBlock> blocks, Instant came)
@@ -32,35 +87,43 @@ class Confirmation {
     }
   }
 
-  [[nodiscard]] std::optional<AreYouThere::Reply> answer_of(Incarnation holder) const {
+  [[nodiscard]] const AreYouThere::Reply* answer_of(Incarnation holder) const {
     return presence_.answer_since(holder, began_);
   }
 
-  // Any holder but the first may have only parity.
-  [[nodiscard]] bool is_vouched_for(const Holders& holders) const {
-    return std::ranges::any_of(holders, [&](Incarnation holder) {
-      const std::optional<AreYouThere::Reply> answer = answer_of(holder);
-      return answer ? holder == holders.front() || !answer->has_parity : presence_.has_drained(holder);
-    });
+  // Any holder but the first may have only parity. One that has left records is asked for the very block.
+  [[nodiscard]] bool is_vouched_for(const Holders& holders, Witnesses& witnesses) const {
+    const auto has_it = [&](Incarnation holder) {
+      const AreYouThere::Reply* answer = answer_of(holder);
+      return answer != nullptr && (holder == holders.front() || !answer->has_parity) &&
+             !answer->bequest.covers(step_);
+    };
+    const auto has_seen_to_it = [&](Incarnation holder) {
+      return presence_.has_drained(holder) && witnesses.stands_for_all(holder);
+    };
+    return std::ranges::any_of(holders, has_it) || std::ranges::any_of(holders, has_seen_to_it);
   }
 
   void look() {
     const bool first_holders_are_late = node_.loop.now() - began_ >= kQueueSlack;
-    std::map<Incarnation, std::vector<size_t>> of_parity;
+    Witnesses witnesses(node_, presence_, step_, began_);
+    std::map<Incarnation, std::vector<size_t>> to_ask;
     for (size_t i = 0; i < blocks_.size(); ++i) {
-      confirmed_[i] = confirmed_[i] || is_vouched_for(blocks_[i].holders);
+      confirmed_[i] = confirmed_[i] || is_vouched_for(blocks_[i].holders, witnesses);
       if (confirmed_[i]) continue;
       const Holders& holders = blocks_[i].holders;
       const bool first_is_overdue = presence_.is_overdue(holders.front());
       for (const Incarnation holder : holders) {
         presence_.ask(holder, began_);
-        if (holder == holders.front() || !presence_.has_had_parity(holder) || being_asked_.contains(holder))
-          continue;
-        if (answer_of(holder) ? first_holders_are_late : first_is_overdue && !presence_.is_overdue(holder))
-          of_parity[holder].push_back(i);
+        if (being_asked_.contains(holder)) continue;
+        const bool has_answered = answer_of(holder) != nullptr;
+        bool is_due = has_answered;
+        if (holder != holders.front() && presence_.has_had_parity(holder))
+          is_due = has_answered ? first_holders_are_late : first_is_overdue && !presence_.is_overdue(holder);
+        if (is_due) to_ask[holder].push_back(i);
       }
     }
-    for (auto& [holder, positions] : of_parity) scope_.spawn(ask_for(holder, std::move(positions)));
+    for (auto& [holder, positions] : to_ask) scope_.spawn(ask_for(holder, std::move(positions)));
   }
 
   Task<> ask_for(Incarnation holder, std::vector<size_t> positions) {
@@ -90,28 +153,25 @@ class Confirmation {
   Scope scope_;
 };
 
-bool can_give(Presence& presence, const Holdings& holdings, const Stripes& stripes, const StepName& step,
-              const RecordKey& key, Instant since) {
+bool can_give(Witnesses& witnesses, Incarnation self, const Holdings& holdings, const Stripes& stripes,
+              const StepName& step, const RecordKey& key) {
   const std::vector<HeldRef> records = holdings.find(step, {&key, 1});
   if (std::ranges::any_of(records, &Held::is_on_disk)) return true;
-  const auto answers = [&](Incarnation helper) {
-    presence.ask(helper, since);
-    return presence.answer_since(helper, since).has_value();
-  };
+  const auto answers = std::bind_front(&Witnesses::stands_for_all, &witnesses);
   const auto is_away = [&](const HeldStripe::Member& member) {
-    if (member.is_safe() || presence.has_drained(member.holder)) return false;
-    return !answers(member.holder) || member.is_missing();
+    return member.is_safe() ? !answers(self) : !answers(member.holder) || member.is_missing();
   };
   bool is_needed = false;
   for (const StripeRef& stripe : stripes.of(step)) {
     const auto own = std::ranges::find(stripe->members, key, [](const auto& one) { return one.version.key; });
     if (own == stripe->members.end()) continue;
     is_needed = true;
-    if (own->is_safe() || std::ranges::count_if(stripe->members, is_away) <=
-                              (stripe->is_unsound ? 0 : 1) + std::ranges::count_if(stripe->fellows, answers))
+    if ((own->is_safe() && answers(self)) ||
+        std::ranges::count_if(stripe->members, is_away) <=
+            (stripe->is_unsound ? 0 : 1) + std::ranges::count_if(stripe->fellows, answers))
       return true;
   }
-  return !is_needed && records.empty() && !stripes.was_abandoned(step, key);
+  return !is_needed && records.empty() && !stripes.was_abandoned(step, key) && answers(self);
 }
 
 }  // namespace
@@ -127,8 +187,11 @@ Task<> answer_can_give(Node& node, Presence& presence, const Holdings& holdings,
   const Instant since = node.loop.now();
   std::vector<bool> given(question.keys.size());
   for (Instant deadline = node.loop.now() + kMostLate;;) {
-    for (size_t i = 0; i < given.size(); ++i)
-      given[i] = given[i] || can_give(presence, holdings, stripes, question.step, question.keys[i], since);
+    Witnesses witnesses(node, presence, question.step, since);
+    for (size_t i = 0; i < given.size(); ++i) {
+      given[i] = given[i] || can_give(witnesses, node.self.incarnation, holdings, stripes, question.step,
+                                      question.keys[i]);
+    }
     if (std::ranges::count(given, true) > 0) deadline = std::min(deadline, node.loop.now() + kQueueSlack);
     if (std::ranges::count(given, false) == 0 || node.loop.now() >= deadline) break;
     co_await presence.news(deadline);

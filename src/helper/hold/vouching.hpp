@@ -8,13 +8,13 @@
 
 namespace tp {
 
-// For each block, whether one of its holders has drained, or shows that it can give the block. Only questions
+// For each block, whether one of its holders or their heirs show that they can give the block. Only questions
 // that leave after this call count. Once some blocks are confirmed, the others get a few times as long as has
 // passed since the commit `came`, and all have until the deadline at most.
 Task<std::vector<bool>> confirm_blocks(Node& node, Presence& presence, StepName step,
                                        std::vector<HeldBlock> blocks, Instant came, Instant deadline);
 
-// The answer of a helper that holds parity.
+// The answer of a helper that holds parity, or has left records to others.
 Task<> answer_can_give(Node& node, Presence& presence, const Holdings& holdings, const Stripes& stripes,
                        CanYouGive question, Caller caller);
 

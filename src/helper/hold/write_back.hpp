@@ -37,6 +37,7 @@ class WriteBack {
   // Whether records could wait long for the store: it fails, hangs or has no room for them.
   [[nodiscard]] bool is_stuck() const;
   [[nodiscard]] bool intake_is_busy() const { return intake_load_() != IntakeLoad::kIdle; }
+  [[nodiscard]] bool intake_is_pressed() const { return intake_load_() == IntakeLoad::kPressed; }
   [[nodiscard]] bool store_failing() const {
     return (store_error_ && holdings_.held_bytes() > 0) || store_full();
   }

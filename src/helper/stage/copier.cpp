@@ -56,7 +56,7 @@ Placer::Ticket Copier::copy(const std::vector<Record>& records, Instant since,
 
 Piece Copier::piece_for(Errand errand, const Holders& partners, std::span<const Record> records) {
   Piece piece = piece_of(records);
-  piece.repairs = true;
+  piece.repairs = errand != Errand::kReinforce;
   piece.bytes_behind = kMostUsed * kPieceBytes;  // Every disk that it may use shortens the repair.
   piece.may_share_domain = errand == Errand::kRepair;
   if (errand == Errand::kPassOn) piece.taken.clear();

@@ -1,0 +1,104 @@
+// A large backlog that waits for the store gets ready for a second loss.
+#include "publish/holder_pool.hpp"
+
+namespace tp::testing {
+namespace {
+
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+constexpr size_t kBytes = 500'000;
+constexpr Slot kBlocks = 90;  // On each holder: more than half of its cache.
+
+// Repair would need several seconds.
+void slow_disks(HolderPool& pool) {
+  for (Holder& holder : pool.holders) holder.disk.bytes_per_second = 5e6;
+}
+
+void save_copies(HolderPool& pool) {
+  for (Slot i = 0; i < kBlocks; ++i) pool.save(0, 1, kBytes);
+}
+
+void save_stripes(HolderPool& pool) {
+  for (Slot i = 0; i < kBlocks; ++i) pool.save_stripe({0, 1}, 2, kBytes);
+}
+
+TEST(Backlog, CopiesOutliveASecondLossAtOnce) {
+  HolderPool pool("abcd");
+  pool.hang_store();
+  save_copies(pool);
+  slow_disks(pool);
+  pool.wait(20s);
+  for (Slot slot = 0; slot < kBlocks; ++slot) EXPECT_THAT(pool.domains_with(slot), SizeIs(3));
+  pool.wait(20s);
+  EXPECT_EQ(pool.count("record_reinforced"), kBlocks);
+  for (const size_t lost : {0, 1}) pool.destroy(lost);
+  EXPECT_THAT(pool.lost(), IsEmpty());
+}
+
+TEST(Backlog, StripesOutliveASecondLossAtOnce) {
+  for (const auto& [first, second] : {std::pair(0, 1), {0, 2}}) {
+    HolderPool pool("abcde");
+    pool.break_store();
+    save_stripes(pool);
+    pool.wait(40s);
+    EXPECT_EQ(pool.count("stripe_reinforced"), kBlocks);
+    EXPECT_EQ(pool.count("record_reinforced"), 0);
+    slow_disks(pool);
+    for (const int lost : {first, second}) pool.destroy(lost);
+    pool.wait(1min);
+    EXPECT_THAT(pool.lost(), IsEmpty());
+  }
+}
+
+TEST(Backlog, ARecordWithTwoParitiesIsRebuiltOnceAndAParityCanDrain) {
+  HolderPool pool("abcdefg");
+  pool.break_store();
+  save_stripes(pool);
+  pool.wait(40s);
+  pool.destroy(0);
+  pool.wait(1500ms);
+  EXPECT_EQ(pool.count("record_rebuilt"), kBlocks);
+  for (Slot slot = 0; slot < 2 * kBlocks; slot += 2) EXPECT_THAT(pool.domains_with(slot), SizeIs(2));
+  EXPECT_TRUE(pool.drain(2, 2s));
+}
+
+TEST(Backlog, ItIsReinforcedAgainAfterALoss) {
+  HolderPool pool("abc");
+  pool.break_store();
+  save_copies(pool);
+  pool.wait(10s);
+  pool.destroy(0);
+  pool.join('d');
+  pool.wait(1min);
+  for (Slot slot = 0; slot < kBlocks; ++slot) EXPECT_THAT(pool.domains_with(slot), SizeIs(3));
+}
+
+TEST(Backlog, ReinforcingWaitsForTheEndOfABurst) {
+  HolderPool pool("abc");
+  pool.break_store();
+  pool.holders[0].intake_is_busy = true;
+  save_copies(pool);
+  pool.wait(40s);
+  EXPECT_EQ(pool.count("record_reinforced"), 0);
+  pool.holders[0].intake_is_busy = false;
+  pool.wait(5s);
+  EXPECT_EQ(pool.count("record_reinforced"), kBlocks);
+}
+
+TEST(Backlog, ReinforcingLeavesTheRoomForRepairs) {
+  HolderPool pool("");
+  for (const char domain : {'a', 'b', 'c', 'd'}) pool.join(domain, 112 * kMiB);
+  pool.break_store();
+  for (const size_t first : {0, 2}) {
+    for (Slot i = 0; i < kBlocks; ++i) pool.save(first, first + 1, kBytes);
+  }
+  pool.wait(40s);
+  EXPECT_GT(pool.count("record_reinforced"), 0);
+  pool.destroy(0);
+  pool.wait(3 * HolderPool::kLease);
+  for (const size_t number : pool.running()) EXPECT_EQ(pool.holders[number].depot.exposure().bytes, 0);
+}
+
+}  // namespace
+}  // namespace tp::testing
