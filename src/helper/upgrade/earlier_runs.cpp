@@ -3,6 +3,7 @@
 #include "common/format/layout.hpp"
 #include "common/store/manifest_marks.hpp"
 #include "common/store/run_folder.hpp"
+#include "common/usage/measure.hpp"
 #include "helper/ledger/chain.hpp"
 #include "helper/ledger/left_runs.hpp"
 #include "results/reader/published.hpp"
@@ -11,17 +12,6 @@ namespace tp::upgrade {
 namespace {
 
 constexpr const char* kUpgraded = ".pools/upgraded";
-
-Result<std::vector<std::string>> folders_in(Store& store, const std::string& folder) {
-  return store.list(folder).map([](const std::vector<StoreEntry>& entries) {
-    std::vector<std::string> names;
-    for (const StoreEntry& entry : entries) {
-      std::optional<std::string> name = layout::unescape(entry.name);
-      if (name && entry.is_folder) names.push_back(std::move(*name));
-    }
-    return names;
-  });
-}
 
 // Releases before 0.3.0 left no note on a run that a stopping pool parked, since etcd still listed it.
 Result<> note_if_unfinished(Store& store, const RunId& id, const PoolName& pool) {
@@ -85,11 +75,11 @@ Result<> mark_run(Store& store, const RunInfo& run, const PoolName& pool) {
 }  // namespace
 
 Result<std::vector<RunId>> list_run_folders(Store& store) {
-  const Result<std::vector<std::string>> names = folders_in(store, "");
+  const Result<std::vector<std::string>> names = list_names(store, "");
   if (!names) return fail(names.error());
   std::vector<RunId> all;
   for (const std::string& name : *names) {
-    const Result<std::vector<std::string>> runs = folders_in(store, layout::name_folder(name));
+    const Result<std::vector<std::string>> runs = list_names(store, layout::name_folder(name));
     if (!runs) return fail(runs.error());
     for (const std::string& run : *runs) all.push_back({name, run});
   }

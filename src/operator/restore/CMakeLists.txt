@@ -1,1 +1,1 @@
-tidepool_module(restore tp_ledger tp_reader)
+tidepool_module(restore tp_ledger tp_reader tp_usage)

@@ -1,6 +1,7 @@
 #include "operator/restore/restore.hpp"
 
 #include "common/format/layout.hpp"
+#include "common/store/claims.hpp"
 #include "common/store/owners.hpp"
 #include "common/store/run_order.hpp"
 #include "common/store/upkeep_files.hpp"
@@ -8,8 +9,8 @@
 #include "helper/ledger/chain.hpp"
 #include "helper/ledger/left_runs.hpp"
 #include "helper/ledger/stored_file.hpp"
+#include "results/reader/check.hpp"
 #include "results/reader/reader.hpp"
-#include "results/reader/unpublished.hpp"
 
 namespace tp::restore {
 namespace {
@@ -65,16 +66,8 @@ Result<LedgerSnapshot> ledger_of(const Run& from, const Run& copy, bool is_close
   ledger.published = *published;
   ledger.pool = later_release();
   std::erase_if(ledger.blocks, [&](const SavedBlock& block) { return block.step < *published; });
-  if (is_closed) return ledger;
-  const auto steps = unpublished_blocks(copy, ledger);
-  if (!steps) return fail(steps.error());
-  for (const auto& [index, saved] : *steps) {
-    const Result<UnpublishedStep> step = examine_step(copy, index, saved);
-    if (!step) return fail(step.error());
-    if (std::ranges::any_of(step->saved, [](const SalvageableBlock& block) { return block.copies.empty(); }))
-      return fail(Code::kCorrupt, "the copy lacks saved blocks of step {}, which is not published",
-                  step->number);
-  }
+  if (const Result<> there = is_closed ? Result<>() : check_saved_blocks(copy, ledger); !there)
+    return fail(there.error().code, "the copy cannot be used: {}", there.error().message);
   return ledger;
 }
 

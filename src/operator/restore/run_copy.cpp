@@ -118,18 +118,21 @@ Result<> copy_manifests(const Run& from, Store& store, const RunId& to, std::spa
 }
 
 Result<> check_steps(const Run& from, const Run& copy, std::span<const StepState> listed) {
-  const Result<std::vector<DamagedStep>> found = find_damaged_steps(copy, listed);
-  if (!found || found->empty()) return found.map([](const auto& /*none*/) {});
+  const std::vector<FailedStep> found = find_failed_steps(copy, listed);
+  if (found.empty()) return {};
+  for (const FailedStep& step : found) {
+    if (step.error.code != Code::kCorrupt) return fail(step.error);
+  }
   std::string named;
-  for (const DamagedStep& step : std::span(*found).first(std::min(found->size(), kMostStepsNamed))) {
+  for (const FailedStep& step : std::span(found).first(std::min(found.size(), kMostStepsNamed))) {
     const Result<int64_t> number = from.numbering().number_of(step.index);
     // The original's cause names the file that the user has to mend.
     const Result<> original = check_step(from, step.index);
     named += fmt::format("\n  {}: {}",
                          number ? fmt::format("step {}", *number) : from.declaration().step_name(step.index),
-                         original ? step.cause : original.error().message);
+                         original ? step.error.message : original.error().message);
   }
-  return fail(Code::kCorrupt, "{} of the copy's steps cannot be read:{}", found->size(), named);
+  return fail(Code::kCorrupt, "{} of the copy's steps cannot be read:{}", found.size(), named);
 }
 
 }  // namespace

@@ -1,14 +1,17 @@
 #include "results/reader/check.hpp"
 
 #include <deque>
+#include <mutex>
 
 #include "common/format/layout.hpp"
 #include "common/store/chunk_reads.hpp"
+#include "results/reader/unpublished.hpp"
 
 namespace tp {
 namespace {
 
 constexpr uint64_t kRawBytesOfARequest = uint64_t{64} << 20;
+constexpr size_t kStepsCheckedAtOnce = 4;
 
 Result<> check_chunks(Store& store, const ChunkRequest& request) {
   Result<> intact = fetch_request(store, request);
@@ -76,15 +79,32 @@ Result<> check_step(const Run& run, StepIndex index) {
       });
 }
 
-Result<std::vector<DamagedStep>> find_damaged_steps(const Run& run, std::span<const StepState> listed) {
-  std::vector<DamagedStep> found;
-  for (StepIndex index = 0; index < listed.size(); ++index) {
-    if (listed[index] == StepState::kDeleted) continue;
+std::vector<FailedStep> find_failed_steps(const Run& run, std::span<const StepState> listed,
+                                          const std::function<void()>& checked) {
+  std::mutex mutex;
+  std::vector<FailedStep> failed;
+  std::ignore = for_each_in_parallel(listed.size(), kStepsCheckedAtOnce, [&](StepIndex index) {
+    if (listed[index] == StepState::kDeleted) return Result<>();
     const Result<> whole = check_step(run, index);
-    if (!whole && whole.error().code != Code::kCorrupt) return fail(whole.error());
-    if (!whole) found.push_back({index, whole.error().message});
+    const std::lock_guard lock(mutex);
+    if (!whole) failed.push_back({index, whole.error()});
+    checked();
+    return Result<>();
+  });
+  std::ranges::sort(failed, {}, &FailedStep::index);
+  return failed;
+}
+
+Result<> check_saved_blocks(const Run& run, const LedgerSnapshot& snapshot) {
+  const auto steps = unpublished_blocks(run, snapshot);
+  if (!steps) return fail(steps.error());
+  for (const auto& [index, saved] : *steps) {
+    const Result<UnpublishedStep> step = examine_step(run, index, saved);
+    if (!step) return fail(step.error());
+    if (std::ranges::any_of(step->saved, [](const SalvageableBlock& block) { return block.copies.empty(); }))
+      return fail(Code::kCorrupt, "it lacks saved blocks of step {}, which is not published", step->number);
   }
-  return found;
+  return {};
 }
 
 }  // namespace tp

@@ -10,11 +10,16 @@ namespace tp {
 // For a step that the run's listing shows. kCorrupt names what is missing or damaged.
 Result<> check_step(const Run& run, StepIndex index);
 
-struct DamagedStep {
+struct FailedStep {
   StepIndex index = 0;
-  std::string cause;
+  Error error;  // As from check_step().
 };
-// `listed` is from list_steps(). Deleted steps are passed over. It fails only if the store does.
-Result<std::vector<DamagedStep>> find_damaged_steps(const Run& run, std::span<const StepState> listed);
+// In order. `listed` is from list_steps(), and deleted steps are passed over. `checked` is called after each
+// other step, on one thread at a time.
+std::vector<FailedStep> find_failed_steps(
+    const Run& run, std::span<const StepState> listed, const std::function<void()>& checked = [] {});
+
+// kCorrupt if the store lacks a block that the snapshot has for a step which is not published.
+Result<> check_saved_blocks(const Run& run, const LedgerSnapshot& snapshot);
 
 }  // namespace tp
