@@ -79,7 +79,8 @@ def test_a_copy_of_one_run_s_folder_is_checked(store, tmp_path):
     assert faults(backup) == [("first", 0, True)]
 
 
-@pytest.mark.parametrize("arguments", [["absent"], ["empty"], ["store", "jte"], ["store", "jet", "--run", "x"]])
+@pytest.mark.parametrize("arguments",
+                         [["absent"], ["empty"], ["store", "jte"], ["store", "jet", "--run", "x"]])
 def test_finding_nothing_to_check_is_no_success(store, tmp_path, arguments):
     (tmp_path / "empty").mkdir()
     done = run_tidepool("fsck", tmp_path / arguments[0], *arguments[1:], check=False)

@@ -7,6 +7,8 @@ import signal
 
 import numpy as np
 import pytest
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
 
 import tidepool
 from support.dashboard import await_text, running_browser, running_dashboard, text_of
@@ -130,12 +132,35 @@ def test_a_user_at_the_quota_needs_attention(make_pool):
         await_text(page, "#alerts", "User ann has reached the quota of 1 B")
 
 
-def test_the_page_names_the_windows_of_a_run_whose_steps_are_gone(simulation):
+def test_the_page_shows_the_windows_of_a_run_whose_steps_are_gone(simulation):
     with tidepool.connect(simulation.pool.file) as connection:  # No wait for a step: the pool drops them.
         sim = connection.open(simulation.name, "r", writer=0, writers=1)
         for number in range(2):
             with sim.step(number) as step:
-                step.put("u", np.ones(4), mean_over=2, drop_snapshots=True)
+                step.put("u", np.full(4, 10.0 + number), mean_over=2, drop_snapshots=True)
         sim.finish(1)
     with page_of(simulation.pool) as page:
         await_text(page, "#step", f"windows are in {simulation.name}.over2")
+        Select(page.find_element(By.ID, "series")).select_by_visible_text(f"{simulation.name}.over2")
+        await_text(page, "#field", "u_mean")
+        Select(page.find_element(By.ID, "field")).select_by_visible_text("u_mean")
+        wait_until(lambda: re.search(r"Mean\s+10.5\b", text_of(page, "#step")), what="the window's mean")
+
+
+def test_the_page_gives_the_extremes_of_integers_exactly(simulation):
+    panel = panel_of(simulation, lambda step: step.put("n", np.array([-7654321, 12346], dtype="int32")))
+    assert re.findall(r"(?:Minimum|Maximum)\s+(\S+)", panel) == ["-7654321", "12346"]
+
+
+@pytest.mark.parametrize("values, can", [(np.ones(4), True), (np.ones((2, 2, 2, 2)), False)], ids=["1", "4"])
+def test_the_page_suggests_pictures_only_for_fields_that_can_have_them(simulation, values, can):
+    assert ("pictures=True" in panel_of(simulation, lambda step: step.put("u", values))) == can
+
+
+def test_a_field_named_like_a_method_of_javascript_may_be_absent(simulation):
+    names = iter(["u", "constructor"])
+    simulation.write(range(2), lambda step: step.put(next(names), np.ones(4)))
+    with page_of(simulation.pool) as page:
+        await_text(page, "#step-name", "Step 1")
+        page.find_element(By.ID, "previous").click()
+        await_text(page, "#step", "This field is not in this step.")

@@ -12,6 +12,9 @@ inline bool shares_faces(const FieldSpec& field) {
   return field.holes && std::ranges::count(field.nodal, true) > 0;
 }
 
+// Features, pictures and plug-ins.
+inline bool takes_analyses(const FieldSpec& field) { return field.outer.empty() && !shares_faces(field); }
+
 // What a writer sends of a box that it was given. It starts at the same cell. The domain's last layer comes
 // with the box that has the cells before it, so a box that is only that layer is as empty as any other
 // without a cell.

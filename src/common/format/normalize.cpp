@@ -127,8 +127,7 @@ Result<> check_grid(const FieldSpec& field) {
 }
 
 Result<> check_description(const FieldSpec& field) {
-  if ((field.features_above || field.pictures || !field.plugins.empty()) &&
-      (!field.outer.empty() || shares_faces(field))) {
+  if ((field.features_above || field.pictures || !field.plugins.empty()) && !takes_analyses(field)) {
     return fail(Code::kInvalid, "features, pictures and plugins are not for a field {}",
                 field.outer.empty() ? "that is nodal and has holes" : "of more than three axes");
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "common/format/nodal.hpp"
+#include "common/usage/measure.hpp"
 #include "results/reader/describe.hpp"
 #include "results/reader/value_text.hpp"
 
@@ -58,14 +60,15 @@ Result<Json> outline_with(const Step& step, const std::string& name) {
   return json;
 }
 
-// The simulations that hold this one's windows.
-std::vector<std::string> windows_of(const Reader& reader, const std::string& name) {
-  std::vector<std::string> names = reader.simulations().value_or(std::vector<std::string>());
-  std::erase_if(names, [&](const std::string& other) {
-    const auto length = number_in<uint32_t>(other.substr(other.find_last_not_of("0123456789") + 1));
-    return !length || other != name_of_windows(name, *length);
-  });
-  return names;
+// The runs that the pool has made from this one, such as its windows. They have its run's name.
+Json series_of(const Reader& reader, const RunId& source) {
+  Json series = Json::array();
+  for (const std::string& name : list_names(reader.store(), "").value_or(std::vector<std::string>())) {
+    if (!name.starts_with(source.name + '.') || !is_name_of_windows(name)) continue;
+    if (const Result<Run> run = reader.run(name, source.run))
+      series.push_back({{"name", name}, {"run", source.run}, {"uid", uid_text(run->id())}});
+  }
+  return series;
 }
 
 // A step that is lost counts, and then tells of its loss.
@@ -90,7 +93,7 @@ Result<std::string> run_json(const Reader& reader, const Query& query) {
     Json json = describe(run->info());
     json["published"] = present.size();
     json["kept"] = kept_ranges(present);
-    if (!present.empty() && json["kept"].empty()) json["windows"] = windows_of(reader, run->id().name);
+    json["series"] = series_of(reader, run->id());
     return json_text(json);
   });
 }
@@ -101,6 +104,11 @@ Result<std::string> step_json(const Reader& reader, const Query& query) {
   const Result<Json> described =
       step->manifest().whole ? outline_with(*step, value_of(query, "field")) : describe(*step);
   return described.map([&](Json json) {
+    const std::string name = value_of(query, "field");
+    for (const FieldSpec& field : step->declaration().fields) {
+      if (field.name == name && json["fields"].contains(name))
+        json["fields"][name]["takes_analyses"] = takes_analyses(field);
+    }
     json["step"] = std::to_string(step->number());
     return json_text(json);
   });

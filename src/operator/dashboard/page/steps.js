@@ -4,9 +4,11 @@ import { get, getJson } from "./api.js";
 import { bars, byId, bytes, digitsFor, element, fact, figure, ratio, recall, remember, update } from "./elements.js";
 import { keyOf } from "./runs.js";
 
-const [position, field, follow] = ["position", "field", "follow"].map(byId);
+const [position, field, follow, series] = ["position", "field", "follow", "series"].map(byId);
 const LISTING_SHARE = 0.1;  // Of the time. Listing a long run is slow.
-let run;
+let source;  // The run that is chosen in the table.
+let made = [];  // The runs that the pool has made from it, such as its windows.
+let run;  // One of those, whose steps are on show.
 let listed = {};  // Whose steps the controls offer.
 let kept = [];  // The first and last index of each stretch of steps that are not deleted.
 let isListingDue = false;
@@ -15,15 +17,17 @@ let loading = null;  // The AbortController of the load that is under way.
 
 const withUnits = (text, units) => (units ? `${text} ${units}` : text);
 
-function statistics(analysis, units, ...more) {
+function statistics(analysis, { units, dtype }, ...more) {
   const invalid = analysis.nan_count + analysis.inf_count + analysis.fill_count;
   const deviation = typeof analysis.variance === "number" ? Math.sqrt(analysis.variance) : analysis.variance;
   const digits = digitsFor(analysis.min, analysis.max);
+  const extreme = (name, number) =>
+    fact(name, withUnits(dtype.includes("int") && Number.isSafeInteger(number) ? String(number) : figure(number, digits), units));
   const value = (name, number, places) => fact(name, withUnits(figure(number, places), units));
   // The error is rounded upwards, so that it stays a bound.
   const [median, error] = [analysis.quantiles, analysis.quantile_errors].map((all) => all["0.5"]);
   const facts = [
-    value("Minimum", analysis.min, digits), value("Maximum", analysis.max, digits),
+    extreme("Minimum", analysis.min), extreme("Maximum", analysis.max),
     value("Mean", analysis.mean, digits), value("Deviation", deviation, 4),
     fact("Median", withUnits(error ? `${figure(median, digits)} ± ${figure(error * 1.05, 2)}` : figure(median, digits), units)),
     fact("Valid cells", analysis.count.toLocaleString("en")),
@@ -66,11 +70,11 @@ function componentName({ dtype, components }, i) {
 
 // Figures over all the components together would be those of no quantity.
 function summaries(result) {
-  const { analysis, units } = result;
+  const { analysis } = result;
   const stored = fact("Stored", `${bytes(result.stored_bytes)}, ${ratio(result.raw_bytes, result.stored_bytes)}`);
-  if (!analysis.magnitude) return [statistics(analysis, units, stored)];
-  return [heading("Magnitude"), statistics({ ...analysis, ...analysis.magnitude }, units, stored),
-    ...analysis.components.flatMap((part, i) => [heading(componentName(result, i)), statistics(part, units)])];
+  if (!analysis.magnitude) return [statistics(analysis, result, stored)];
+  return [heading("Magnitude"), statistics({ ...analysis, ...analysis.magnitude }, result, stored),
+    ...analysis.components.flatMap((part, i) => [heading(componentName(result, i)), statistics(part, result)])];
 }
 
 async function describeField(query, result, signal) {
@@ -79,7 +83,7 @@ async function describeField(query, result, signal) {
   const levels = listed.writers ? [result, ...result.finer] : [{ ...listed.fields[query.field], ...result, level: 0 }];
   const parts = await Promise.all(levels.map((one) => describeLevel({ ...query, level: one.level }, one, signal)));
   const named = parts.flatMap((own, i) => (levels.at(-1).level > 0 ? [heading(`Level ${levels[i].level}`), ...own] : own));
-  if (result.kind === "rows" || levels.some(({ analysis }) => analysis.pictures)) return named;
+  if (result.kind === "rows" || !result.takes_analyses || levels.some(({ analysis }) => analysis.pictures)) return named;
   return [...named, element("p", "dim", "Declare the field with pictures=True to see it here.")];
 }
 
@@ -98,13 +102,21 @@ async function list(signal) {
   signal.throwIfAborted();
   const isNew = listed.key !== key;
   listed = { ...described, key, uid, until: began + (performance.now() - began) / LISTING_SHARE };
+  if (key === keyOf(source)) offerSeries(described.series);
   if (!isNew) return;
   field.replaceChildren(...Object.keys(listed.fields).map((text) => new Option(text, text)));
   const before = recall("step")?.key === key ? recall("step") : { follow: true };
   if (listed.writers && before.field) field.add(new Option(before.field, before.field));
-  if (before.field in listed.fields) field.value = before.field;
+  if (Object.hasOwn(listed.fields, before.field)) field.value = before.field;
   follow.checked = before.follow;
   Object.assign(position, { min: 0, max: listed.published, value: before.index });
+}
+
+function offerSeries(runs) {
+  if (runs.map(keyOf).join() === made.map(keyOf).join()) return;
+  made = runs;
+  series.replaceChildren(...[source, ...made].map(({ name }, i) => new Option(name, i)));
+  series.hidden = made.length === 0;
 }
 
 // The fields of whole steps come and go. The chosen one stays on offer.
@@ -147,17 +159,18 @@ async function loadWanted(signal) {
   signal.throwIfAborted();
   const query = { name: listed.name, run: listed.run, uid: listed.uid, index: position.value, field: field.value };
   remember("step", { key: listed.key, field: field.value, index: position.value, follow: follow.checked });
-  const wanted = JSON.stringify(kept.length ? query : [listed.published, listed.windows]);
+  const wanted = JSON.stringify(kept.length ? query : [listed.published, listed.series]);
   if (wanted === shown) return false;
   if (kept.length === 0) update(byId("step-name"));
   let parts = [element("p", "dim", listed.published > 0 ? "All its steps are deleted." : "No step is published.")];
-  if (listed.windows?.length) parts.push(element("p", "dim", `The simulation's windows are in ${listed.windows.join(", ")}.`));
+  const names = listed.series.map(({ name }) => name).join(", ");
+  if (names) parts.push(element("p", "dim", `The simulation's windows are in ${names}. Choose them above.`));
   if (!byId("controls").hidden) {
     const step = await getJson("step", query, signal);
     signal.throwIfAborted();
     if (listed.writers) offerFields(step);
     if (field.value !== query.field) return true;
-    parts = await describeField(query, step.fields[query.field], signal);
+    parts = await describeField(query, Object.hasOwn(step.fields, query.field) && step.fields[query.field], signal);
     signal.throwIfAborted();
     update(byId("step-name"), `Step ${step.step}${step.time === null ? "" : `, t = ${figure(step.time, 12)}`}`);
   }
@@ -204,13 +217,22 @@ byId("next").onclick = () => move(1);
 follow.onchange = refresh;
 field.onchange = startAgain;
 
-// `chosen` is undefined if no run is.
-export function showSteps(chosen) {
-  const same = (run && keyOf(run)) === (chosen && keyOf(chosen));
-  run = chosen;
-  isListingDue = same && performance.now() > listed.until;
-  if (same) return void refresh();
+function showSeries(wanted) {
+  run = wanted;
   listed = {};
   byId("controls").hidden = true;
   startAgain();
+}
+
+series.onchange = () => showSeries([source, ...made][series.selectedIndex]);
+
+// `chosen` is undefined if no run is.
+export function showSteps(chosen) {
+  const same = (source && keyOf(source)) === (chosen && keyOf(chosen));
+  if (run === source) run = chosen;
+  source = chosen;
+  isListingDue = same && performance.now() > listed.until;
+  if (same) return void refresh();
+  offerSeries([]);
+  showSeries(chosen);
 }
