@@ -1,7 +1,7 @@
 #include "input.hpp"
 
+#include <cmath>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "front/capi/engine_calls.hpp"
 #include "stored_form.hpp"
@@ -10,8 +10,7 @@ namespace tp::adios {
 namespace {
 
 constexpr double kDefaultOpenTimeoutS = 30;
-constexpr std::chrono::milliseconds kLookPeriod{50};
-constexpr double kRestartLookPeriodS = 1;
+constexpr double kLongestWaitS = 3600;
 
 double seconds_since(std::chrono::steady_clock::time_point then) {
   return std::chrono::duration<double>(std::chrono::steady_clock::now() - then).count();
@@ -143,16 +142,42 @@ std::optional<tidepool::Step> Input::take_listed() {
   return step;
 }
 
+std::optional<tidepool::Step> Input::look_for_step() const {
+  for (;;) {
+    int64_t number = 0;
+    const tidepool_status status = tidepool_results_run_poll(run_->handle(), from_, 0, &number);
+    if (status == TIDEPOOL_CLOSED) return std::nullopt;
+    tidepool::check(status);
+    try {
+      return run_->step(number);
+    } catch (const tidepool::Error& error) {  // It was deleted in between. The next look judges that.
+      if (error.status() != TIDEPOOL_NOT_FOUND) throw;
+    }
+  }
+}
+
+void Input::await_news(double most_s) {
+  if (!lookout_) {
+    tidepool_results_lookout* opened = nullptr;
+    tidepool::check(tidepool_results_lookout_open(results_.handle(), simulation_.c_str(), &opened));
+    lookout_ = {opened, tidepool_results_lookout_close};
+  }
+  const auto period_ms = static_cast<uint32_t>(std::ceil(std::clamp(most_s, 0.0, kLongestWaitS) * 1000));
+  int is_look_due = 0;
+  tidepool::check(tidepool_results_lookout_wait(lookout_.get(), run_ ? run_->handle() : nullptr, from_,
+                                                period_ms, &is_look_due));
+}
+
 adios2::StepStatus Input::next(double timeout_s, std::optional<tidepool::Step>& step) {
   const auto began = std::chrono::steady_clock::now();
-  const auto left_s = [&] { return timeout_s < 0 ? kRestartLookPeriodS : timeout_s - seconds_since(began); };
+  const auto left_s = [&] { return timeout_s < 0 ? kLongestWaitS : timeout_s - seconds_since(began); };
   while (run_name_.empty()) {
     try {
       find_run();
     } catch (const tidepool::Error& error) {
       if (error.status() != TIDEPOOL_NOT_FOUND || seconds_since(opened_) >= open_timeout_s_) throw;
       if (left_s() <= 0) return adios2::StepStatus::NotReady;
-      std::this_thread::sleep_for(kLookPeriod);
+      await_news(std::min(left_s(), open_timeout_s_ - seconds_since(opened_)));
     }
   }
   look_for_restart();
@@ -163,8 +188,7 @@ adios2::StepStatus Input::next(double timeout_s, std::optional<tidepool::Step>& 
       continue;
     }
     try {
-      const std::chrono::duration<double> slice(std::min(left_s(), kRestartLookPeriodS));
-      step = run_->wait(from_, std::chrono::ceil<std::chrono::milliseconds>(slice));
+      step = look_for_step();
       if (!step && find_run()) continue;
       if (!is_list_final_) {
         step.reset();
@@ -178,11 +202,15 @@ adios2::StepStatus Input::next(double timeout_s, std::optional<tidepool::Step>& 
         if (const std::optional<int64_t> missed = run_->first_missed(from_)) refuse_missed(*missed);
       }
       if (error.status() != TIDEPOOL_TIMEOUT) throw;
-      if (!find_run() && !is_list_final_) list_timeline();
+      const bool has_restarted = find_run();
+      if (!has_restarted && !is_list_final_) list_timeline();
       if (listed_.empty() && left_s() <= 0) return adios2::StepStatus::NotReady;
+      if (listed_.empty() && !has_restarted) await_news(left_s());
     }
   }
   from_ = step->number() + 1;
+  // An older run's steps give no sign, but a new lookout soon calls for a look.
+  if (run_of_step_ != run_name_) lookout_.reset();
   return adios2::StepStatus::OK;
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <tidepool/results.hpp>
 
+#include "front/capi/lookout_calls.hpp"
 #include "settings.hpp"
 #include "types.hpp"
 
@@ -33,6 +34,9 @@ class Input {
   void list_missed_steps();
   // Nothing if the step has been deleted since, and may be passed over.
   std::optional<tidepool::Step> take_listed();
+  // Run::wait() with one look, however long the store takes.
+  [[nodiscard]] std::optional<tidepool::Step> look_for_step() const;
+  void await_news(double most_s);
 
   tidepool::Results results_;
   std::string simulation_;
@@ -49,6 +53,7 @@ class Input {
   // replaces.
   bool is_list_final_ = true;
   std::chrono::steady_clock::time_point next_look_;
+  std::shared_ptr<tidepool_results_lookout> lookout_;
 };
 
 }  // namespace tp::adios

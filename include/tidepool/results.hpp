@@ -214,6 +214,8 @@ class Run {
  public:
   // Of the run, without its simulation's.
   [[nodiscard]] std::string name() const { return tidepool_results_run_name(handle_.get()); }
+  // For the C interface.
+  [[nodiscard]] const tidepool_results_run* handle() const { return handle_.get(); }
 
   [[nodiscard]] std::vector<int64_t> steps() const {
     detail::HandedOut<int64_t> steps;
@@ -367,6 +369,9 @@ class Results {
     check(status);
     return Run(opened).name();
   }
+
+  // For the C interface.
+  [[nodiscard]] const tidepool_results* handle() const { return handle_.get(); }
 
  private:
   std::shared_ptr<tidepool_results> handle_;

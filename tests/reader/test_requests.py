@@ -1,10 +1,7 @@
 """What opening costs on S3, where each look is a request."""
 
-import http.server
 import re
 import shutil
-import threading
-import urllib.parse
 
 import pytest
 import xarray
@@ -12,46 +9,8 @@ from numpy.testing import assert_array_equal
 
 import tidepool
 from reader import sample
+from support.folder_bucket import CREDENTIALS, serve_folder
 from support.layout import RunPaths
-
-
-class FolderAsBucket(http.server.BaseHTTPRequestHandler):
-    """Answers GET of a key or a listing from `server.folder`, and notes it in `server.asked`."""
-
-    def do_GET(self):
-        self.server.asked.append(self.path)
-        url = urllib.parse.urlsplit(self.path)
-        query = dict(urllib.parse.parse_qsl(url.query))
-        file = self.server.folder / urllib.parse.unquote(url.path).lstrip("/")
-        if "list-type" in query:
-            prefix = query.get("prefix", "")
-            entries = "".join(
-                f"<CommonPrefixes><Prefix>{prefix}{path.name}/</Prefix></CommonPrefixes>" if path.is_dir()
-                else f"<Contents><Key>{prefix}{path.name}</Key><Size>{path.stat().st_size}</Size></Contents>"
-                for path in sorted((file / prefix).glob("*")))
-            self.answer(200, f"<ListBucketResult><IsTruncated>false</IsTruncated>{entries}"
-                             "</ListBucketResult>".encode())
-        elif not file.is_file():
-            self.answer(404, b"<Error><Code>NoSuchKey</Code></Error>")
-        elif "Range" in self.headers:
-            first, last = self.headers["Range"].removeprefix("bytes=").split("-")
-            whole = file.read_bytes()
-            part = whole[int(first):int(last) + 1 if last else None]
-            self.answer(206, part, f"bytes {first}-{int(first) + len(part) - 1}/{len(whole)}")
-        else:
-            self.answer(200, file.read_bytes())
-
-    def answer(self, status, body, content_range=None):
-        self.send_response(status)
-        self.send_header("ETag", '"1"')
-        if content_range:
-            self.send_header("Content-Range", content_range)
-        self.send_header("Content-Length", str(len(body)))
-        self.end_headers()
-        self.wfile.write(body)
-
-    def log_message(self, *_):
-        pass
 
 
 @pytest.fixture(scope="module")
@@ -61,18 +20,14 @@ def bucket(store, tmp_path_factory):
     shutil.copytree(store / "jet/again", folder / "bucket/store/jet/again")
     for run in range(299):
         (folder / f"bucket/store/jet/{run}").symlink_to(store / "jet/first")
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), FolderAsBucket) as server:
-        server.folder, server.asked = folder, []
-        threading.Thread(target=server.serve_forever).start()
+    with serve_folder(folder) as server:
         yield server
-        server.shutdown()
 
 
 @pytest.fixture(autouse=True)
 def credentials(monkeypatch):
-    for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
-        monkeypatch.setenv(name, "test")
-    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    for name, value in CREDENTIALS.items():
+        monkeypatch.setenv(name, value)
 
 
 @pytest.mark.parametrize("marked", [True, False])

@@ -5,7 +5,6 @@
 
 #include <ranges>
 #include <set>
-#include <thread>
 
 #include "common/base/fork_lock.hpp"
 #include "common/store/run_notes.hpp"
@@ -13,11 +12,10 @@
 #include "front/capi/reading.hpp"
 #include "rank/launch/launcher.hpp"
 #include "rank/writer/notice.hpp"
+#include "results/reader/lookout.hpp"
 
 namespace tp::capi {
 namespace {
-
-constexpr std::chrono::milliseconds kRunLookPeriod{50};
 
 // NOLINTNEXTLINE(cert-err58-cpp)
 const std::chrono::system_clock::time_point kLoaded = std::chrono::system_clock::now();
@@ -94,8 +92,9 @@ Result<Run> run_of_job(const std::vector<Run>& runs, const Surroundings& surroun
 
 Result<Run> await_run_of_job(const Reader& reader, const std::string& simulation,
                              std::chrono::milliseconds timeout) {
-  for (const auto deadline = std::chrono::steady_clock::now() + timeout;;
-       std::this_thread::sleep_for(kRunLookPeriod)) {
+  const Instant deadline = std::chrono::steady_clock::now() + timeout;
+  for (Lookout lookout(reader, simulation);;
+       lookout.wait(nullptr, 0, deadline - std::chrono::steady_clock::now())) {
     Result<Run> run =
         reader.runs(simulation).and_then([](const std::vector<Run>& runs) { return run_of_job(runs, {}); });
     if (run || run.error().code != Code::kNotFound) return run;

@@ -8,6 +8,7 @@
 #include "helper/core/front_desk.hpp"
 #include "helper/core/health_desk.hpp"
 #include "helper/core/membership.hpp"
+#include "helper/core/news_desk.hpp"
 #include "helper/core/operator_desk.hpp"
 #include "helper/core/service_check.hpp"
 #include "helper/core/user_reports.hpp"
@@ -209,6 +210,7 @@ class Helper::Parts {
   HealthDesk health_desk_{node_, clocks_};
   Accountant accountant_{node_};
   WritersDesk writers_desk_;
+  NewsDesk news_desk_{node_, members_};
   Feed feed_;
   Membership membership_;
   std::optional<Error> refusal_;

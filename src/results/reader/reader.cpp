@@ -13,16 +13,18 @@ namespace {
 
 bool is_url(const std::string& location) { return location.find("://") < location.find('/'); }
 
-Result<std::string> store_location(const std::string& location) {
+// It sets `pool` if the location is a pool's.
+Result<std::string> store_location(const std::string& location, std::shared_ptr<const PoolFile>& pool) {
   namespace fs = std::filesystem;
   if (is_url(location)) return location;
   std::error_code error;
   const fs::path path = fs::canonical(location, error);
   if (error) return fail(Code::kNotFound, "there is no store at '{}': {}", location, error.message());
   if (fs::is_directory(path, error) && !fs::is_regular_file(path / "pool.toml", error)) return path.string();
-  return read_pool_file(location).and_then([&](const PoolFile& pool) -> Result<std::string> {
-    if (pool.store.empty()) return fail(Code::kInvalid, "the pool file '{}' names no store", location);
-    return pool.store;
+  return read_pool_file(location).and_then([&](const PoolFile& file) -> Result<std::string> {
+    if (file.store.empty()) return fail(Code::kInvalid, "the pool file '{}' names no store", location);
+    pool = std::make_shared<const PoolFile>(file);
+    return file.store;
   });
 }
 
@@ -42,7 +44,8 @@ std::shared_ptr<Store> borrow_store(Store& store) { return {std::shared_ptr<Stor
 Run borrow_run(Store& store, RunInfo info) { return {borrow_store(store), std::move(info)}; }
 
 Result<Reader> Reader::open(const std::string& location, std::chrono::seconds throttling_limit) {
-  const Result<std::string> resolved = store_location(location);
+  std::shared_ptr<const PoolFile> pool;
+  const Result<std::string> resolved = store_location(location, pool);
   if (!resolved) return fail(resolved.error());
   Result<std::unique_ptr<Store>> store = open_store(*resolved, StoreAge::kMayBeCopy, throttling_limit);
   if (!store) return fail(store.error());
@@ -50,7 +53,9 @@ Result<Reader> Reader::open(const std::string& location, std::chrono::seconds th
   if (is_url(location)) {
     if (const Result<> found = check_holds_store(**store, location); !found) return fail(found.error());
   }
-  return Reader(std::move(*store), *resolved);
+  Reader reader(std::move(*store), *resolved);
+  reader.pool_ = std::move(pool);
+  return reader;
 }
 
 Result<std::vector<std::string>> Reader::simulations(size_t* hidden) const {
@@ -77,7 +82,7 @@ Result<std::vector<PastRun>> Reader::history(const std::string& name) const {
   if (!declared) return fail(declared.error());
   std::vector<PastRun> history;
   for (RunInfo& info : *declared) {
-    Run run(store_, std::move(info));
+    Run run(store_, std::move(info), pool_);
     const Result<bool> deleted = run.deleted();
     if (!deleted) return fail(deleted.error());
     const Result<bool> counts = *deleted ? has_file(*store_, layout::supersedes(run.id())) : true;
@@ -116,7 +121,7 @@ Result<Run> Reader::run(const std::string& name, const std::optional<std::string
     return fail(Code::kNotFound, "the store has no run '{}' of simulation '{}'", *run, name);
   }
   if (!info) return fail(info.error());
-  Run found(store_, std::move(*info));
+  Run found(store_, std::move(*info), pool_);
   const Result<bool> deleted = found.deleted();
   if (!deleted) return fail(deleted.error());
   if (*deleted) return fail(Code::kNotFound, "{} has been deleted", to_string(found.id()));

@@ -47,6 +47,7 @@ class Reader {
  private:
   std::shared_ptr<Store> store_;
   std::string location_;
+  std::shared_ptr<const PoolFile> pool_;
 };
 
 }  // namespace tp

@@ -1,18 +1,15 @@
 #include "results/reader/run.hpp"
 
 #include <numeric>
-#include <thread>
 
 #include "common/base/fork_lock.hpp"
 #include "common/format/layout.hpp"
 #include "common/store/claims.hpp"
 #include "common/store/window_receipts.hpp"
+#include "results/reader/lookout.hpp"
 
 namespace tp {
 namespace {
-
-constexpr std::chrono::milliseconds kPollInterval{50};
-constexpr uint64_t kPollsPerLookAhead = 20;
 
 tl::unexpected<Error> lost_manifest(const Run& run, StepIndex index) {
   const Result<int64_t> number = run.numbering().number_of(index);
@@ -76,11 +73,12 @@ Result<std::vector<int64_t>> step_numbers(const Run& run, std::span<const StepSt
   return numbers;
 }
 
-Run::Run(std::shared_ptr<Store> store, RunInfo info)
+Run::Run(std::shared_ptr<Store> store, RunInfo info, std::shared_ptr<const PoolFile> pool)
     : store_(folder_in(std::move(store), info.declaration.id)),
       info_(std::make_shared<const RunInfo>(std::move(info))),
       numbering_(std::make_shared<Numbering>(*store_, declaration())),
-      attributes_(std::make_shared<AttributeHistory>(*store_, id())) {}
+      attributes_(std::make_shared<AttributeHistory>(*store_, id())),
+      pool_(std::move(pool)) {}
 
 Result<std::vector<int64_t>> Run::steps() const {
   return list_steps(*store_, info()).and_then([this](const std::vector<StepState>& listed) {
@@ -221,12 +219,11 @@ Result<int64_t> Run::wait(int64_t from, std::chrono::milliseconds timeout, AtDel
   using std::chrono::milliseconds;
   if (begins_at_oldest_left(from)) at_deleted = AtDeleted::kPass;
   const auto started = std::chrono::steady_clock::now();
-  for (uint64_t polls = 0;; ++polls) {
+  for (Lookout lookout;;) {
     // In this order, so that a step published just before the close is not missed.
     const Result<bool> ended = closed();
     if (!ended) return cut_off(ended.error());
-    const Result<std::optional<int64_t>> found =
-        first_published(from, *ended, polls % kPollsPerLookAhead == 0, at_deleted);
+    const Result<std::optional<int64_t>> found = first_published(from, *ended, at_deleted);
     if (!found) return cut_off(found.error());
     if (const std::optional<int64_t>& number = *found) return *number;
     if (*ended) return fail(Code::kClosed, "{} is closed, and has no further step", to_string(id()));
@@ -235,8 +232,15 @@ Result<int64_t> Run::wait(int64_t from, std::chrono::milliseconds timeout, AtDel
     if (left <= milliseconds::zero()) {
       return fail(Code::kTimeout, "{} published no further step in time", to_string(id()));
     }
-    std::this_thread::sleep_for(std::min(left, kPollInterval));
+    lookout.wait(this, from, std::min<milliseconds>(left, 1h));
   }
+}
+
+Result<StepIndex> Run::index_to_await(int64_t from) const {
+  return numbering_->index_from(from).map([&](StepIndex index) {
+    const std::lock_guard lock(fork_lock());
+    return learnt_->deleted.has(index) ? learnt_->deleted.to : index;
+  });
 }
 
 Result<std::optional<int64_t>> Run::first_missed(int64_t from) const {
@@ -264,10 +268,9 @@ Result<std::optional<int64_t>> Run::first_missed_among(std::span<const StepState
   return std::nullopt;
 }
 
-// Polling looks at one manifest's first byte, however long the run is. Only a deleted step calls for a
+// A look reads one manifest's first byte, however long the run is. Only a deleted step calls for a
 // listing, or an absent one that may be lost: if the run has ended, or the next step is there.
-Result<std::optional<int64_t>> Run::first_published(int64_t from, bool ended, bool look_ahead,
-                                                    AtDeleted at_deleted) const {
+Result<std::optional<int64_t>> Run::first_published(int64_t from, bool ended, AtDeleted at_deleted) const {
   const Result<StepIndex> next = numbering_->index_from(from);
   if (!next) return fail(next.error());
   StepIndex index = *next;
@@ -289,7 +292,7 @@ Result<std::optional<int64_t>> Run::first_published(int64_t from, bool ended, bo
     if (!intact) return fail(intact.error());
     if (*intact && !marks->cover(index)) return if_late_enough();
   }
-  if (!head && head.error().code == Code::kNotFound && !ended && look_ahead) head = head_of(index + 1);
+  if (!head && head.error().code == Code::kNotFound && !ended) head = head_of(index + 1);
   if (!head && head.error().code != Code::kNotFound) return fail(head.error());
   if (!head && !ended) return std::nullopt;
 

@@ -25,9 +25,11 @@ inline bool is_closed(RunState state) { return state == RunState::kFinished || s
 // What a wait does if it would have to pass a deleted step that the run has not asked to drop.
 enum class AtDeleted : uint8_t { kPass, kFail };
 
+struct PoolFile;
+
 class Run {
  public:
-  Run(std::shared_ptr<Store> store, RunInfo info);
+  Run(std::shared_ptr<Store> store, RunInfo info, std::shared_ptr<const PoolFile> pool = nullptr);
 
   [[nodiscard]] const RunInfo& info() const { return *info_; }
   [[nodiscard]] const Declaration& declaration() const { return info_->declaration; }
@@ -35,6 +37,8 @@ class Run {
   // Once the run has left the store, calls on its files fail with removed_error().
   [[nodiscard]] RunFolder& store() const { return *store_; }
   [[nodiscard]] Numbering& numbering() const { return *numbering_; }
+  // Null unless the reader was given a pool file.
+  [[nodiscard]] const PoolFile* pool() const { return pool_.get(); }
 
   // The published steps that were not deleted, ascending. kCorrupt if the manifest of one is lost.
   [[nodiscard]] Result<std::vector<int64_t>> steps() const;
@@ -62,6 +66,8 @@ class Run {
   // With kFail, kNotFound if first_missed() comes before that step.
   [[nodiscard]] Result<int64_t> wait(int64_t from, std::chrono::milliseconds timeout,
                                      AtDeleted at_deleted = AtDeleted::kPass) const;
+  // Of the step whose manifest that wait looks for.
+  [[nodiscard]] Result<StepIndex> index_to_await(int64_t from) const;
   // The first deleted step from `from` on that the run has not asked to drop. Unless the run has declared an
   // expiry, INT64_MIN stands for the oldest step that is left.
   [[nodiscard]] Result<std::optional<int64_t>> first_missed(int64_t from) const;
@@ -79,7 +85,7 @@ class Run {
   [[nodiscard]] Result<Step> unless_deleted(const Step& step, const Result<bool>& deleted) const;
   [[nodiscard]] Result<SharedManifest> manifest(StepIndex index) const;
   [[nodiscard]] Result<SharedManifest> manifest_of_static_fields() const;
-  [[nodiscard]] Result<std::optional<int64_t>> first_published(int64_t from, bool ended, bool look_ahead,
+  [[nodiscard]] Result<std::optional<int64_t>> first_published(int64_t from, bool ended,
                                                                AtDeleted at_deleted) const;
   [[nodiscard]] bool begins_at_oldest_left(int64_t from) const {
     return from == INT64_MIN && !declaration().expiry.is_set();
@@ -91,6 +97,7 @@ class Run {
   std::shared_ptr<const RunInfo> info_;
   std::shared_ptr<Numbering> numbering_;
   std::shared_ptr<AttributeHistory> attributes_;
+  std::shared_ptr<const PoolFile> pool_;
   std::shared_ptr<Learnt> learnt_ = std::make_shared<Learnt>();
 };
 

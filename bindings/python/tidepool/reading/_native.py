@@ -3,6 +3,7 @@
 import ctypes
 import functools
 import json
+import math
 import operator
 import weakref
 from collections.abc import Callable, Sequence
@@ -45,6 +46,7 @@ _free = function("tidepool_results_free", _P, returns=None)
 _close = function("tidepool_results_close", _P, returns=None)
 _run_close = function("tidepool_results_run_close", _P, returns=None)
 _step_close = function("tidepool_results_step_close", _P, returns=None)
+_lookout_close = function("tidepool_results_lookout_close", _P, returns=None)
 _location = function("tidepool_results_location", _P, returns=c_char_p)
 twin_of = function("tidepool_results_twin_of", c_double, returns=c_double)
 _open = _bind("open", c_char_p, _P)
@@ -55,6 +57,8 @@ _timeline_source = _bind("timeline_source", _P, c_char_p, c_int64, _P)
 _dataset_json = _bind("dataset_json", _P, c_char_p, c_char_p, c_int, _P)
 _run_open = _bind("run_open", _P, c_char_p, c_char_p, _P)
 _wait = _bind("wait", _P, c_char_p, c_uint32, _P)
+_lookout_open = _bind("lookout_open", _P, c_char_p, _P)
+_lookout_wait = _bind("lookout_wait", _P, _P, c_int64, c_uint32, _P)
 _run_json = _bind("run_json", _P, _P)
 _run_steps = _bind("run_steps", _P, _P, _P)
 _run_ended = _bind("run_ended", _P, _P)
@@ -236,9 +240,9 @@ class RunHandle:
         return ("open", "idle", "finished", "closed")[int(_out(c_int, _run_state, self.pointer))]
 
     @_asks_store
-    def poll(self, first: int, period_ms: int, skip_deleted: bool) -> int:
+    def poll(self, first: int, skip_deleted: bool) -> int:
         pointer = self._skipping if skip_deleted else self.pointer
-        return int(_out(c_int64, _run_poll, pointer, first, period_ms))
+        return int(_out(c_int64, _run_poll, pointer, first, 0))
 
     @_asks_store
     def first_missed(self, first: int) -> int | None:
@@ -265,6 +269,19 @@ class RunHandle:
         _run_series(self.pointer, field, *_probing(level, steps), byref(wanted),
                     values.ctypes.data, values.nbytes, samples.ctypes.data)
         return samples
+
+
+class Lookout:
+    """Tells a reader when to look again. With a simulation's name, it watches for new runs of that too."""
+
+    def __init__(self, store: StoreHandle, name: str | None = None):
+        self.pointer = _handle(self, _lookout_close, _lookout_open, store.pointer, name)
+
+    @_asks_store
+    def wait(self, run: RunHandle | None, first: int, seconds: float) -> bool:
+        """True once a look is due, for the run's end or its step from `first` on."""
+        return bool(_out(c_int, _lookout_wait, self.pointer, run and run.pointer, first,
+                         math.ceil(seconds * 1000)))
 
 
 class StepHandle:

@@ -12,38 +12,32 @@ from .. import errors
 from .probe import Probe, Source, probe, statistics
 from .step import Step
 
-POLL_SECONDS = 0.1
-IDLE_POLL_SECONDS = 1.0  # A look at the state is several requests.
+SLICE_SECONDS = 0.25  # Waits are short, so that signals such as Ctrl-C get through.
+IDLE_LOOK_SECONDS = 1.0, 15.0  # The least and the most between looks at a run's state.
 MOST_ATTEMPTS = 20  # Steps may expire faster than they can be read.
 
 T = TypeVar("T")
 
 
-def polls(timeout: float | None, what: str) -> Iterator[float]:
-    """Yields how long each of a series of short waits may last, and raises Timeout when the time is up.
+def looks(timeout: float | None, what: str, wait: Callable[[float], bool],
+          state: Callable[[], str] | None = None) -> Iterator[bool]:
+    """Yields whenever a reader is to look: at once, when `wait` gives True, and when the time is up.
 
-    Waits are short so that signals such as Ctrl-C get through.
+    It then raises Timeout. It yields True if `state` has just said that the run is idle.
     """
-    deadline = time.monotonic() + (math.inf if timeout is None else timeout)
-    while True:
-        left = deadline - time.monotonic()
-        yield min(max(left, 0), POLL_SECONDS)
-        if left <= 0:
-            raise errors.Timeout(f"waited {timeout} s for {what}")
-
-
-def idle_check(state: Callable[[], str]) -> Callable[[], bool]:
-    """A function to call while waiting for a step, which is True once it finds the run idle."""
-    due = time.monotonic() + IDLE_POLL_SECONDS
-
-    def is_idle() -> bool:
-        nonlocal due
-        if time.monotonic() < due:
-            return False
-        due = time.monotonic() + IDLE_POLL_SECONDS
-        return state() == "idle"
-
-    return is_idle
+    began = time.monotonic()
+    deadline = began + (math.inf if timeout is None else timeout)
+    least, most = IDLE_LOOK_SECONDS
+    state_due = began + least
+    yield False
+    while (now := time.monotonic()) < deadline:
+        if state and now >= state_due:
+            state_due = now + min(max((now - began) / 2, least), most)
+            if state() == "idle":
+                yield True
+        elif wait(min(deadline - now, SLICE_SECONDS)) or time.monotonic() >= deadline:
+            yield False
+    raise errors.Timeout(f"waited {timeout} s for {what}")
 
 
 class Series(abc.ABC):

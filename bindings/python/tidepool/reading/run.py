@@ -1,15 +1,15 @@
 """One run of a simulation."""
 
 import contextlib
-import math
+import functools
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 from .. import errors
 from ._abandoning import time_limit
 from ._indexing import step_number
-from ._native import STEP_NUMBERS, Missing, RunHandle, StepHandle
-from ._series import Series, idle_check, polls
+from ._native import STEP_NUMBERS, Lookout, Missing, RunHandle, StepHandle
+from ._series import Series, looks
 from .field import FieldInfo
 from .probe import Source
 from .step import Step
@@ -65,7 +65,7 @@ class Run(Series):
                 step = STEP_NUMBERS[0]
                 with contextlib.suppress(Missing):
                     step = self._handle.last_published() + 1
-            return self._wait(step, timeout, False, skip_deleted)
+            return self._wait(Lookout(self._handle.store), step, timeout, False, skip_deleted)
 
     def follow(self, start: int | None = None, timeout: float | None = None, *,
                until_idle: bool = False, skip_deleted: bool = False) -> Iterator[Step]:
@@ -79,29 +79,30 @@ class Run(Series):
         the run has declared an expiry.
         """
         first = STEP_NUMBERS[0] if start is None else start
+        lookout = Lookout(self._handle.store)
         while True:
             try:
                 with time_limit(timeout):
-                    step = self._wait(first, timeout, until_idle, skip_deleted)
+                    step = self._wait(lookout, first, timeout, until_idle, skip_deleted)
             except errors.Closed:
                 return
             yield step
             first = step.number + 1
 
-    def _wait(self, step: int, timeout: float | None, until_idle: bool, skip_deleted: bool) -> Step:
+    def _wait(self, lookout: Lookout, step: int, timeout: float | None, until_idle: bool,
+              skip_deleted: bool) -> Step:
         first = min(max(step_number(step), STEP_NUMBERS[0]), STEP_NUMBERS[-1])
-        waits = polls(timeout, f"step {first} of {self.name!r}")
-        is_idle = idle_check(self.state)
+        due = looks(timeout, f"step {first} of {self.name!r}",
+                    functools.partial(lookout.wait, self._handle, first), self.state if until_idle else None)
         while True:
-            seconds = next(waits)
             # In this order, so that a step published just before the run fell idle is not missed.
-            idle = until_idle and is_idle()
+            idle = next(due)
             with contextlib.suppress(errors.Timeout):
-                number = self._handle.poll(first, math.ceil(seconds * 1000), skip_deleted)
-                # The step was deleted between being seen and being opened. The next look judges that.
-                with contextlib.suppress(Missing):
-                    return self[number]
-                continue
+                while True:
+                    number = self._handle.poll(first, skip_deleted)
+                    # The step was deleted between being seen and being opened. The next look judges that.
+                    with contextlib.suppress(Missing):
+                        return self[number]
             if idle:
                 raise errors.Closed(f"run {self.run!r} of {self.name!r} is idle")
 

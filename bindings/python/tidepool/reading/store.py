@@ -1,5 +1,6 @@
 """A store of results."""
 
+import functools
 import math
 import os
 import sys
@@ -8,8 +9,8 @@ from collections.abc import Iterator, Mapping
 
 from .. import errors
 from ._abandoning import time_limit
-from ._native import Missing, RunHandle, StoreHandle
-from ._series import polls
+from ._native import Lookout, Missing, RunHandle, StoreHandle
+from ._series import looks
 from .run import Run
 from .timeline import Timeline
 
@@ -47,7 +48,9 @@ class Results(Mapping[str, Run]):
         Outside any job, or with `any_job`, that is `self[name]`, once there is one. With `run` it is that
         run. Raises Timeout after `timeout` seconds.
         """
-        waits = polls(timeout, f"simulation {name!r}")
+        due = looks(timeout, f"simulation {name!r}",
+                    functools.partial(Lookout(self._store, name).wait, None, 0))
+        next(due)
         remark_at = time.monotonic() + REMARK_SECONDS
         with time_limit(timeout):
             while True:
@@ -60,7 +63,7 @@ class Results(Mapping[str, Run]):
                     remark_at = math.inf
                     print(f"tidepool: still waiting: {cause}", file=sys.stderr)
                 try:
-                    time.sleep(next(waits))
+                    next(due)
                 except errors.Timeout as error:
                     raise errors.Timeout(f"{error}: {cause}") from None
 

@@ -2,14 +2,13 @@
 
 import contextlib
 import functools
-import time
 from collections.abc import Iterable, Iterator
 
 from .. import errors
 from ._abandoning import time_limit
 from ._indexing import step_number
-from ._native import STEP_NUMBERS, Missing, RunHandle, StepHandle, StoreHandle
-from ._series import Series, idle_check, polls
+from ._native import STEP_NUMBERS, Lookout, Missing, RunHandle, StepHandle, StoreHandle
+from ._series import Series, looks
 from .probe import Source
 from .step import Step
 
@@ -27,6 +26,13 @@ class _Watch:
         self._runs: list[str] = []
         self._next: dict[str, int] = {}
         self._after_taken: dict[str, int] = {}  # Unlike `_next`, it outlasts a listing.
+        self._lookout = Lookout(store, name)
+
+    def wait(self, seconds: float) -> bool:
+        """True once `fresh` may find something."""
+        newest = self._runs[-1]
+        first = min(self._after_taken.get(newest, self._start), STEP_NUMBERS[-1])
+        return self._lookout.wait(self._open(newest), first, seconds)
 
     def ended(self, runs: list[str]) -> bool:
         return self._open(runs[-1]).ended()
@@ -43,7 +49,7 @@ class _Watch:
             return self._take(self._listed())
         for run in list(self._next):
             try:
-                number = self._open(run).poll(min(self._next[run], STEP_NUMBERS[-1]), 0, self._skips)
+                number = self._open(run).poll(min(self._next[run], STEP_NUMBERS[-1]), self._skips)
                 if run == runs[-1] or self._source_of(number) == run:
                     return self._take([(number, run)])
                 del self._next[run]  # It is superseded from here on.
@@ -63,7 +69,7 @@ class _Watch:
             return Step(StepHandle(run, number))
         except Missing:
             if not self._skips and run.first_missed(number) == number:
-                run.poll(number, 0, False)  # Raises the error that a run's follower gets.
+                run.poll(number, False)  # Raises the error that a run's follower gets.
                 raise
             return None
 
@@ -95,6 +101,8 @@ class _Watch:
                 self._next[run] = self._after_taken[run]
             if number >= self._start and (number, run) not in self._seen:
                 self._seen.add((number, run))
+                if run != self._runs[-1]:  # Its steps give no sign, but a new lookout soon calls for a look.
+                    self._lookout = Lookout(self._store, self._name)
                 with contextlib.suppress(Missing):  # Deleted since the listing.
                     found.append((self._open(run), number))
         return found
@@ -147,17 +155,16 @@ class Timeline(Series):
         """
         first = STEP_NUMBERS[0] if start is None else max(step_number(start), STEP_NUMBERS[0])
         watch = _Watch(self._store, self.name, first, skip_deleted)
-        is_idle = idle_check(self.state)
         while True:
             with time_limit(timeout):
-                for seconds in polls(timeout, f"a step of {self.name!r}"):
+                for idle in looks(timeout, f"a step of {self.name!r}", watch.wait,
+                                  self.state if until_idle else None):
                     # In this order, so that a step published just before the close is not missed.
                     runs = self._store.runs(self.name)
-                    ended = watch.ended(runs) or (until_idle and is_idle())
+                    ended = watch.ended(runs) or idle
                     fresh = watch.fresh(runs, ended)
                     if fresh or ended:
                         break
-                    time.sleep(seconds)
             if not fresh:
                 return
             for run, number in fresh:
