@@ -64,8 +64,8 @@ def test_a_long_wait_makes_a_request_a_second_and_still_sees_what_comes(shared_p
         send(sim, 1)
         sim.finish(1)
         client.open("late", fields=FIELDS)
-    assert {how: each.result() for how, each in found.items()} == dict(step=1, end=[], timeline=1, run="late",
-                                                                        pool=1)
+    seen = {how: each.result() for how, each in found.items()}
+    assert seen == dict(step=1, end=[], timeline=1, run="late", pool=1)
     one_look = {"timeline": 20, "run": 1}  # For what gives no sign.
     assert all(made[how] <= seconds + 1 + one_look.get(how, 0) for how in waits), made
     assert made["pool"] <= seconds / 4 + 1
@@ -79,14 +79,15 @@ def test_the_pool_tells_of_a_step_before_the_store_is_asked(make_pool, view, key
     server, location = view(pool, file if key else None)
     with ThreadPoolExecutor(1) as threads, tidepool.connect(file) as client:
         sim = client.open("told", fields=FIELDS)
-        steps = threads.submit(lambda: [step.number for step in tidepool.results(location)["told"].follow(0, 60)])
+        run = tidepool.results(location)["told"]
+        steps = threads.submit(lambda: [step.number for step in run.follow(0, 60)])
         for step in range(4):
             time.sleep(1)
             send(sim, step)
         sim.finish(step)
     assert steps.result() == [0, 1, 2, 3]
-    peeks = [sum(path.endswith(f"manifests/{step:012}") and part == "bytes=0-0" for path, part in server.found)
-             for step in range(4)]
+    peeked = [path for path, part in server.found if part == "bytes=0-0"]
+    peeks = [sum(path.endswith(f"manifests/{step:012}") for path in peeked) for step in range(4)]
     assert peeks.count(1) >= 2 if key else peeks.count(2) >= 2, peeks
 
 

@@ -48,7 +48,7 @@ class _FolderAsBucket(http.server.BaseHTTPRequestHandler):
 
 @contextlib.contextmanager
 def serve_folder(folder):
-    """Each folder in it is a bucket. The server lists what it was `asked`, and each path and range `found`."""
+    """Its folders are buckets. The server lists what it was `asked`, and each path and range `found`."""
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), _FolderAsBucket) as server:
         server.folder, server.asked, server.found = folder, [], []
         server.endpoint = f"endpoint=http://127.0.0.1:{server.server_port}"
