@@ -124,6 +124,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 
 - [Reading, exports and deletion](reading.md)
 - [Reads over many steps, and of scattered cells](reads-over-many-steps.md)
+- [A waiting reader asks for one sign at a time](cheap-waits.md)
 - [Steps that a restart supersedes](superseded-steps.md)
 - [Whole steps in xarray and the exports](whole-steps-as-datasets.md)
 - [One netCDF file that CDO and NCO read rightly](netcdf-export.md)
