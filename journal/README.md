@@ -91,6 +91,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Checking that blocks tile a field](tiling-check.md)
 - [Publishing a step of a million arrays](publishing-whole-steps.md)
 - [Publishing steps side by side](steps-side-by-side.md)
+- [Publishing beside an ill shard](publishing-beside-an-ill-shard.md)
 - [The wait for a burst's results on real links](due-to-visible.md)
 - [Whole-field analyses](analysis.md)
 - [One build of a plug-in for each result](one-build-of-a-plug-in.md)

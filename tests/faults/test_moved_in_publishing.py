@@ -24,8 +24,8 @@ def test_a_folder_that_is_moved_in_its_first_step_is_not_made_again(make_drill, 
     with contextlib.suppress(tidepool.Error):
         client.close(timeout=0)
     wait_until(lambda: "cannot be published" in assembler.log.read_text(), what="the block to be stored")
-    # Just before the manifest is created.
-    site.break_store(Call.SYNC, f"/{run.steps.relative_to(site.store)}", delay_s=2)
+    # The listing of the packs is the last call before the manifest is created.
+    site.break_store(Call.OPEN, f"/{run.steps.relative_to(site.store)}", delay_s=2)
     wait_until(lambda: any(helper.shim.has_struck() for helper in site.running()), what="another attempt")
     obstacle.unlink()
     run.home.rename(tmp_path / "archive")

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "common/async/heartbeat.hpp"
+#include "helper/hold/written_packs.hpp"
 #include "helper/publish/collector.hpp"
 #include "publish/fake_node.hpp"
 #include "reader/run_writer.hpp"
@@ -40,9 +41,10 @@ class AskingHolders : public ::testing::Test {
     std::vector<Record> records;
     records.reserve(request.slots.size());
     for (const Slot slot : request.slots) records.push_back(writer.record(request.step.step, slot, 1));
-    writer.pack(fmt::format("{}.pack", written), records);
+    const std::string name = fmt::format("{}.pack", written);
+    writer.pack(name, records);
     written += records.size();
-    caller.reply(Flush::Reply());
+    caller.reply(Flush::Reply{{word_for(name, encode_pack(records))}});
   }
 
   Task<> collect(StepIndex step) {

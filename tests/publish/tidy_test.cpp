@@ -2,31 +2,31 @@
 
 #include <gtest/gtest.h>
 
-#include <fstream>
-
-#include "common/store/open.hpp"
+#include "fake/files.hpp"
 #include "reader/run_writer.hpp"
-#include "support/scratch_folder.hpp"
 
 namespace tp::testing {
 namespace {
 
-namespace fs = std::filesystem;
+struct Doubting : ForwardingStore {
+  [[nodiscard]] Result<Store*> target() const override { return &files; }
+  Result<bool> confirm(const std::string& /*key*/) override { return confirms; }
+  mutable sim::Files files;
+  bool confirms = false;
+};
 
-TEST(Tidy, APackWhoseSyncFailedIsWrittenAgainBeforeItsCopiesGo) {
-  const ScratchFolder scratch;
-  const std::unique_ptr<Store> store = open_store(scratch.path).value();
-  RunWriter writer(*store, {{"sim", "0"}, 0, 1, {{.name = "f", .shape = {3, 5, 10}, .blocks = 1}}});
+TEST(Tidy, NothingGoesForAManifestThatTheStoreDoesNotConfirm) {
+  Doubting store;
+  RunWriter writer(store, {{"sim", "0"}, 0, 1, {{.name = "f", .shape = {3, 5, 10}, .blocks = 1}}});
   writer.publish(0, 1);
-  // Its writer notes the failure only now.
-  const fs::path folder = scratch.path / layout::step_folder(writer.id(), 0);
-  fs::create_directory(folder / ".unsynced");
-  std::ofstream(folder / ".unsynced" / "all.pack").close();
-  fs::create_hard_link(folder / "all.pack", scratch.path / "original");
+  writer.pack("other.pack", {writer.record(0, 0, 1)});
+  const std::string other = layout::step_file(writer.id(), 0, "other.pack");
 
-  EXPECT_EQ(tidy_if_published(*store, {writer.id(), 0}), true);
-  EXPECT_FALSE(fs::equivalent(folder / "all.pack", scratch.path / "original"));
-  EXPECT_EQ(tidy_if_published(*store, {writer.id(), 0}), true);
+  EXPECT_FALSE(tidy_if_published(store, {writer.id(), 0}).has_value());
+  EXPECT_TRUE(store.files.has(other));
+  store.confirms = true;
+  EXPECT_EQ(tidy_if_published(store, {writer.id(), 0}), true);
+  EXPECT_FALSE(store.files.has(other));
 }
 
 }  // namespace

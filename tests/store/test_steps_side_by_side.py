@@ -120,16 +120,15 @@ def test_a_run_whose_reads_hang_holds_up_no_analysis_of_another(bucket, make_poo
     pool = make_pool(3, "--store", bucket.location)
     reads = []
 
-    def hold_all_but_the_index(method, key):
+    def hold_reads_of_packs(method, key):
         if method == "GET" and key.startswith("slow/") and key.endswith(".pack"):
             reads.append(key)
-            if reads.count(key) > 1:
-                bucket.release.wait()
+            bucket.release.wait()
 
-    bucket.before_answer = hold_all_but_the_index
+    bucket.before_answer = hold_reads_of_packs
     with tidepool.connect(pool.file) as client:
         save_with_pictures(client, "slow", 1)
-        wait_until(lambda: len(reads) >= 3, what="two helpers to hang in the share")
+        wait_until(lambda: len(reads) >= 2, what="two helpers to hang in the share")
         for number in range(8):
             save_with_pictures(client, f"other{number}", 1)
         try:

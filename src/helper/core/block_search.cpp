@@ -1,5 +1,7 @@
 #include "helper/core/block_search.hpp"
 
+#include "common/format/layout.hpp"
+#include "common/store/results.hpp"
 #include "helper/hold/if_up.hpp"
 
 namespace tp {
@@ -8,6 +10,7 @@ namespace {
 constexpr Duration kReportWaitsForSearch = 150ms;  // Operators give a report half a second.
 constexpr Duration kListingPatience = 1s;
 constexpr size_t kStoreCallsOfASearch = 256;
+constexpr size_t kLeastCallsForAStep = 3;  // Its folder, one pack's index and its manifest.
 
 // Each block was saved on two helpers at least, and one that drains passes its records on.
 bool has_lost_two_lives(const Directory& directory) {
@@ -142,7 +145,7 @@ Task<> BlockSearch::ask_helpers() {
 std::vector<StepName> BlockSearch::steps_to_look_at() const {
   std::vector<StepName> steps;
   for (const auto& [step, blocks] : sought_) {
-    const bool lacked_some = stored_.at(step).outcome == PacksRead::Outcome::kLacksSome;
+    const bool lacked_some = stored_.at(step).lacked_some;
     if (!blocks.keys.empty()) steps.insert(lacked_some ? steps.begin() : steps.end(), step);
   }
   return steps;
@@ -156,17 +159,43 @@ Task<> BlockSearch::look_in_store() {
   const std::vector<StepName> steps = steps_to_look_at();
   for (const StepName& step : steps) {
     if (calls_left < kLeastCallsForAStep || missing + unchecked > 0) break;
-    SoughtBlocks& blocks = sought_.at(step);
-    PacksRead& stored = stored_.at(step);
-    stored = co_await node_.in_store(Lane::kBulk, read_further_packs, step, blocks, stored, calls_left);
-    calls_left -= stored.calls;
-    std::erase_if(blocks.keys, [&](const RecordKey& key) { return stored.has(key); });
-    if (stored.outcome == PacksRead::Outcome::kLacksSome) missing = blocks.keys.size();
-    if (stored.outcome == PacksRead::Outcome::kUnreadable) unchecked = blocks.keys.size();
+    const Outcome outcome = co_await read_further_packs(step, calls_left);
+    stored_.at(step).lacked_some = outcome == Outcome::kLacksSome;
+    if (outcome != Outcome::kOpen)
+      (outcome == Outcome::kLacksSome ? missing : unchecked) = sought_.at(step).keys.size();
   }
   missing_ = missing;
   unchecked_ = unchecked;
   if (missing + unchecked > 0) sought_.clear();
+}
+
+Task<BlockSearch::Outcome> BlockSearch::read_further_packs(StepName step, size_t& calls_left) {
+  SoughtBlocks& blocks = sought_.at(step);
+  PacksRead& read = stored_.at(step);
+  if (!read.search)
+    read.search = std::make_unique<PackSearch>(node_, shards_, step, PackSearch::Purpose::kToReport);
+  calls_left -= kLeastCallsForAStep - 1;
+  const Result<> begun =
+      co_await read.search->look_everywhere(ShardCalls::Patience::kUntilSilent, blocks.holders);
+  bool is_over = !begun;
+  while (!is_over && calls_left > 0 && !blocks.keys.empty()) {
+    const std::optional<FoundPack> pack = co_await read.search->next();
+    is_over = !pack;
+    if (!pack) break;
+    --calls_left;
+    for (const PackEntry& entry : pack->entries)
+      blocks.keys.erase(*read.records.insert({entry.header.slot, entry.header.digest}).first);
+  }
+  if (blocks.keys.empty()) co_return Outcome::kOpen;
+  const Result<bool> is_published =
+      co_await node_.in_store(Lane::kBulk, has_file, layout::manifest(step.run, step.step));
+  read.is_published = is_published.value_or(false);
+  if (read.is_published) {
+    blocks.keys.clear();
+    co_return Outcome::kOpen;
+  }
+  if (!begun || !is_published || read.search->doubt()) co_return Outcome::kUnreadable;
+  co_return is_over ? Outcome::kLacksSome : Outcome::kOpen;
 }
 
 }  // namespace tp

@@ -3,9 +3,9 @@
 // store.
 #pragma once
 
-#include "helper/core/pack_search.hpp"
 #include "helper/hold/holdings.hpp"
 #include "helper/ledger/members.hpp"
+#include "helper/publish/pack_search.hpp"
 
 namespace tp {
 
@@ -40,6 +40,20 @@ class BlockSearch {
   [[nodiscard]] size_t unchecked() const { return unchecked_; }
 
  private:
+  struct SoughtBlocks {
+    std::set<RecordKey> keys;
+    std::set<Incarnation> holders;  // As their votes name them.
+  };
+  // What has been read of a step's folder.
+  struct PacksRead {
+    [[nodiscard]] bool has(const RecordKey& key) const { return is_published || records.contains(key); }
+    bool is_published = false;
+    bool lacked_some = false;  // At the last look, although the store answered every question.
+    std::set<RecordKey> records;
+    std::unique_ptr<PackSearch> search;
+  };
+  enum class Outcome : uint8_t { kOpen, kLacksSome, kUnreadable };
+
   [[nodiscard]] std::vector<RecordKey> held_of(const StepName& step) const;
   Task<> call_after_search(std::function<void()> then);
   Task<> search();
@@ -47,11 +61,13 @@ class BlockSearch {
   Task<> ask_helpers();
   [[nodiscard]] std::vector<StepName> steps_to_look_at() const;
   Task<> look_in_store();
+  Task<Outcome> read_further_packs(StepName step, size_t& calls_left);
 
   Node& node_;
   const Members& members_;
   const Holdings& holdings_;
   const Stripes& stripes_;
+  ShardCalls shards_{node_, Lane::kBulk};
   std::map<StepName, SoughtBlocks> sought_;
   std::map<StepName, PacksRead> stored_;
   size_t missing_ = 0;

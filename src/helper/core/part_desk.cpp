@@ -3,33 +3,20 @@
 #include "common/async/heartbeat.hpp"
 #include "common/format/layout.hpp"
 #include "common/protocol/tuning.hpp"
+#include "common/store/results.hpp"
 #include "helper/core/block_search.hpp"
 #include "helper/hold/vouching.hpp"
 #include "helper/node/catch_up.hpp"
 
 namespace tp {
-namespace {
-
-// From the stripes that their holders have left there.
-Result<> rebuild_from_stripes(Store& store, const StepName& step, const std::set<RecordKey>& parts,
-                              const std::string& prefix) {
-  const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(step.run, step.step));
-  if (!files) return fail(files.error());
-  for (size_t count = 0; const StoreEntry& file : *files) {
-    if (!file.is_file_ending(layout::kStripeSuffix)) continue;
-    const std::string pack = fmt::format("{}{}{}", prefix, ++count, layout::kPackSuffix);
-    if (const Result<bool> done = rebuild_in_store(store, step, file.name, parts, pack); !done)
-      return fail(done.error());
-  }
-  return {};
-}
-
-}  // namespace
 
 class PartDesk::Search {
  public:
-  Search(Node& node, Presence& presence, const FindParts& request)
-      : node_(node), presence_(presence), step_(request.step) {
+  Search(Node& node, Presence& presence, ShardCalls& shards, const FindParts& request)
+      : node_(node),
+        presence_(presence),
+        step_(request.step),
+        packs_(node, shards, step_, PackSearch::Purpose::kToReport) {
     for (const auto& [key, holders] : request.parts) sought_[key] = holders;
   }
 
@@ -39,11 +26,12 @@ class PartDesk::Search {
     if (!sought_.empty()) co_await look_everywhere();
     if (sought_.empty()) co_return found_;
     Result<> is_complete = co_await catch_up_with_etcd(node_);
-    const std::string prefix =
-        fmt::format("{}{:016x}", prefix_of(node_.self.incarnation), node_.loop.random());
-    const SoughtBlocks blocks = sought_blocks();
-    if (is_complete)
-      is_complete = co_await node_.in_store(Lane::kBulk, rebuild_from_stripes, step_, blocks.keys, prefix);
+    if (is_complete) {
+      std::set<RecordKey> keys;
+      for (const auto& [key, holders] : sought_) keys.insert(key);
+      const Result<bool> rebuilt = co_await packs_.rebuild(std::move(keys));
+      if (!rebuilt) is_complete = fail(rebuilt.error());
+    }
     if (is_complete) is_complete = co_await look_everywhere();
     if (!is_complete) {
       co_return fail(Code::kUnavailable, "an earlier part of the step is out of reach: {}",
@@ -86,23 +74,21 @@ class PartDesk::Search {
     co_return sought_.empty() ? Result<>() : is_complete;
   }
 
-  [[nodiscard]] SoughtBlocks sought_blocks() const {
-    SoughtBlocks blocks;
-    for (const auto& [key, holders] : sought_) {
-      blocks.keys.insert(key);
-      blocks.holders.insert(holders.begin(), holders.end());
-    }
-    return blocks;
-  }
-
   Task<> look_in_store(Inbox<Result<>> outcomes) {
-    const SoughtBlocks blocks = sought_blocks();
-    const PacksRead nothing;
-    const PacksRead read =
-        co_await node_.in_store(Lane::kControl, read_further_packs, step_, blocks, nothing, SIZE_MAX);
-    std::erase_if(sought_, [&read](const auto& part) { return read.has(part.first); });
-    const bool is_unread = read.outcome == PacksRead::Outcome::kUnreadable;
-    outcomes.push(is_unread ? fail(Code::kUnavailable, "the store cannot be read") : Result<>());
+    std::set<Incarnation> likely;
+    for (const auto& [key, holders] : sought_) likely.insert(holders.begin(), holders.end());
+    const Result<> begun = co_await packs_.look_everywhere(ShardCalls::Patience::kUntilSilent, likely);
+    if (!begun) co_return outcomes.push(begun);
+    while (!sought_.empty()) {
+      const std::optional<FoundPack> pack = co_await packs_.next();
+      if (!pack) break;
+      for (const PackEntry& entry : pack->entries) sought_.erase({entry.header.slot, entry.header.digest});
+    }
+    if (sought_.empty()) co_return outcomes.push({});
+    const Result<bool> is_published =
+        co_await node_.in_store(Lane::kControl, has_file, layout::manifest(step_.run, step_.step));
+    if (is_published == true) sought_.clear();
+    outcomes.push(packs_.doubt() ? fail(*packs_.doubt()) : is_published.map([](bool /*is_published*/) {}));
   }
 
   // The store has a start: after a shrink it has the parts of thousands of writers.
@@ -131,6 +117,7 @@ class PartDesk::Search {
   Node& node_;
   Presence& presence_;
   StepName step_;
+  PackSearch packs_;  // The writer of a pack that is not durable still has its records.
   std::map<RecordKey, Holders> sought_;
   FindParts::Reply found_;
 };
@@ -147,7 +134,7 @@ Task<> PartDesk::answer(FindParts request, Caller caller) {
   if (const Result<RunRef> run = admit_(request.step.run, caller.principal()); !run)
     co_return caller.refuse(run.error());
   const Heartbeat heartbeat(node_.loop, caller, kLongestHold);
-  Search search(node_, presence_, request);
+  Search search(node_, presence_, shards_, request);
   const Result<FindParts::Reply> found = co_await search.run();
   caller.reply(found);
 }

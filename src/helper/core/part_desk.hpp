@@ -4,6 +4,7 @@
 #include "common/protocol/find_parts.hpp"
 #include "helper/core/seat_desk.hpp"
 #include "helper/hold/presence.hpp"
+#include "helper/publish/shard_calls.hpp"
 
 namespace tp {
 
@@ -19,6 +20,7 @@ class PartDesk {
   Node& node_;
   Presence& presence_;
   SeatDesk::Admit admit_;
+  ShardCalls shards_{node_, Lane::kControl};
   Scope scope_;
 };
 

@@ -229,9 +229,8 @@ enum class Need : uint8_t {
 struct PackWord {
   std::string name;
   uint64_t size = 0;
-  uint64_t index_checksum = 0;
-  std::string index;  // Its envelope. Empty if that is too large to keep or to send.
-  MSGPACK_DEFINE(name, size, index_checksum, index)
+  std::string index;  // Its envelope, with a checksum. Empty if that is too large to keep or to send.
+  MSGPACK_DEFINE(name, size, index)
 };
 
 // Write what you would pack of this step, and your copies of `slots`. If they are awaited, the answer comes

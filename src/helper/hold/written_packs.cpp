@@ -1,15 +1,12 @@
 #include "helper/hold/written_packs.hpp"
 
-#include "common/format/layout.hpp"
-#include "helper/hold/step_files.hpp"
-
 namespace tp {
 namespace {
 
 // Past these, the assembler reads an index from the store.
 constexpr uint64_t kMostKeptIndexBytes = uint64_t{32} << 20;
 constexpr uint64_t kMostIndexBytesOfAnAnswer = uint64_t{1} << 20;
-constexpr Duration kKeptWithoutCopies = 120s;  // Then the marks must do.
+constexpr Duration kKeptWithoutCopies = 120s;
 
 bool has(const std::vector<std::string>& names, const PackWord& pack) {
   return std::ranges::find(names, pack.name) != names.end();
@@ -19,17 +16,8 @@ bool has(const std::vector<std::string>& names, const PackWord& pack) {
 
 PackWord word_for(std::string name, const Buffers& pack) {
   const Buffer& index = pack.front();
-  return {std::move(name), total_size(pack), checksum(index.span()),
+  return {std::move(name), total_size(pack),
           std::string(index.size() <= kMostIndexBytesOfAnAnswer ? index.text() : "")};
-}
-
-std::string mark_name(std::string_view pack, uint64_t index_checksum) {
-  pack.remove_suffix(layout::kPackSuffix.size());
-  return fmt::format("{:016x}-{}{}", index_checksum, pack, kMarkSuffix);
-}
-
-Result<> mark_pack(Store& store, const StepName& step, const PackWord& pack) {
-  return put_step_file(store, step, mark_name(pack.name, pack.index_checksum), {});
 }
 
 void WrittenPacks::note(const StepName& step, PackWord pack) {
@@ -53,8 +41,7 @@ Flush::Reply WrittenPacks::answer(const Flush& request) {
   uint64_t room = kMostIndexBytesOfAnAnswer;
   for (const PackWord& pack : written->second.packs) {
     if (request.need != Need::kAwaited || has(request.known, pack)) continue;
-    reply.packs.push_back(
-        {pack.name, pack.size, pack.index_checksum, pack.index.size() <= room ? pack.index : std::string()});
+    reply.packs.push_back({pack.name, pack.size, pack.index.size() <= room ? pack.index : std::string()});
     room -= reply.packs.back().index.size();
   }
   return reply;

@@ -1,6 +1,6 @@
 // A pack that can be seen in the store need not be durable or whole: its writer's sync or check may have
-// failed. So a pack counts only on its writer's word. The writer gives that in the answer to a flush, and
-// leaves it beside the pack, as a mark, if the records' copies go before the step is published.
+// failed. So a pack counts only on its writer's word, which the answer to a flush gives. Without that, an
+// assembler has to find the pack, and ask the store to confirm it.
 #pragma once
 
 #include "helper/hold/holdings.hpp"
@@ -10,13 +10,6 @@ namespace tp {
 
 // `pack` is what encode_pack() gave.
 PackWord word_for(std::string name, const Buffers& pack);
-
-// Of an empty file on the pack's shard.
-std::string mark_name(std::string_view pack, uint64_t index_checksum);
-constexpr std::string_view kMarkSuffix = ".ok";
-// Blocks. Without the mark no data is lost, but an assembler must check the pack, and may need room for a
-// copy.
-Result<> mark_pack(Store& store, const StepName& step, const PackWord& pack);
 
 // What this helper has to tell of steps that are not published yet.
 class WrittenPacks {

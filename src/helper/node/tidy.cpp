@@ -8,7 +8,7 @@
 namespace tp {
 namespace {
 
-Result<> remove_each(RunFolder& store, const StepName& step, const std::vector<std::string>& names) {
+Result<> remove_each(Store& store, const StepName& step, const std::vector<std::string>& names) {
   for (const std::string& name : names) {
     if (Result<> removed = store.remove(layout::step_file(step.run, step.step, name)); !removed)
       return removed;
@@ -16,16 +16,22 @@ Result<> remove_each(RunFolder& store, const StepName& step, const std::vector<s
   return {};
 }
 
+Result<> confirm_manifest(Store& store, const StepName& step) {
+  const std::string key = layout::manifest(step.run, step.step);
+  return store.confirm(key).and_then([&](bool is_confirmed) {
+    return is_confirmed ? Result<>() : fail(Code::kUnavailable, "the store does not confirm {}", key);
+  });
+}
+
 }  // namespace
 
 Result<StepVerdict> judge_and_tidy(RunFolder& store, const StepName& step) {
   Result<StepVerdict> verdict = judge_step(store, step.step);
   if (!verdict || !verdict->lets_copies_go()) return verdict;
-  // The assembler's sync of the packs may have come before their writer had noted the failure of its own.
   const bool has_packs = verdict->kind == StepVerdict::Kind::kWhole;
   return store.sync(layout::manifest_folder(step.run))
+      .and_then([&] { return has_packs ? confirm_manifest(store, step) : Result<>(); })
       .and_then([&] { return remove_each(store, step, verdict->garbage); })
-      .and_then([&] { return has_packs ? store.sync(layout::step_folder(step.run, step.step)) : Result<>(); })
       .and_then([&] {
         // Its assembler may have died first. A store with no room for the mark must not hold the step up.
         if (has_packs && has_file(store, manifest_mark(step.run, step.step)) == false)
@@ -52,6 +58,14 @@ Result<> remove_all_but(RunFolder& store, const StepName& step, const std::vecto
   return store.list(layout::step_folder(step.run, step.step))
       .and_then([&](const std::vector<StoreEntry>& files) {
         return remove_each(store, step, names_other_than(files, kept));
+      });
+}
+
+Result<> tidy_shard(Store& store, ShardId shard, const StepName& step, const std::vector<std::string>& kept) {
+  RunFolder folder(store, step.run);
+  return list_on_shard(folder, shard, layout::step_folder(step.run, step.step))
+      .and_then([&](const std::vector<StoreEntry>& files) {
+        return remove_each(folder, step, names_other_than(files, kept));
       });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/protocol/names.hpp"
+#include "common/store/shards.hpp"
 #include "common/store/step_verdict.hpp"
 
 namespace tp {
@@ -20,5 +21,7 @@ inline Result<> tidy_if_deleted(Store& store, const StepName& step) {
 
 // `kept` must be the files of the step's durable manifest.
 Result<> remove_all_but(RunFolder& store, const StepName& step, const std::vector<std::string>& kept);
+// The same on one shard, which is all that it asks.
+Result<> tidy_shard(Store& store, ShardId shard, const StepName& step, const std::vector<std::string>& kept);
 
 }  // namespace tp

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "common/store/run_folder.hpp"
+#include "helper/hold/step_files.hpp"
 #include "helper/publish/shares.hpp"
 
 namespace tp {
@@ -177,6 +178,7 @@ Task<> Analyst::map_in_turn(RunId run, AnalysisShare share, std::shared_ptr<MapP
 }
 
 struct Analyst::FieldWork {
+  ShardCalls& shards;
   bool is_last_try = false;
   size_t next = 0;  // Of the manifest's fields.
   std::map<size_t, decltype(FieldAnalysis::attachments)> unstored;
@@ -202,8 +204,9 @@ Task<> Analyst::analyse_fields(const Declaration& declaration, Manifest& manifes
   done.push({});
 }
 
-Task<Result<>> Analyst::analyse(const Declaration& declaration, Manifest& manifest, bool is_last_try) {
-  FieldWork work{is_last_try};
+Task<Result<>> Analyst::analyse(ShardCalls& shards, const Declaration& declaration, Manifest& manifest,
+                                bool is_last_try) {
+  FieldWork work{shards, is_last_try};
   const Inbox<Result<>> done(node_.loop);
   Scope team;
   for (size_t i = 0; i < kFieldsAtOnce; ++i) team.spawn(analyse_fields(declaration, manifest, work, done));
@@ -226,10 +229,15 @@ Task<Result<>> Analyst::store_attachments(const RunId& run, Manifest& manifest, 
     }
   }
   if (attachments.empty()) co_return Result<>();
-  manifest.files.push_back(
-      fmt::format("{:016x}-{}.attachments", static_cast<uint64_t>(node_.self.incarnation), ++last_file_));
-  const std::string key = layout::step_file(run, manifest.step, manifest.files.back());
-  co_return co_await node_.in_store(Lane::kPublish, in_folder_of(run, &Store::put), key, attachments);
+  const size_t position = manifest.files.size();
+  manifest.files.emplace_back();
+  const ShardCalls::Write put = [run, step = manifest.step, attachments](Store& store,
+                                                                         const std::string& name) {
+    return RunFolder(store, run).put(layout::step_file(run, step, name), attachments);
+  };
+  const std::string stem = fmt::format("{}{}", prefix_of(node_.self.incarnation), ++last_file_);
+  const Result<std::string> name = co_await work.shards.write(stem + ".attachments", put);
+  co_return name.map([&](const std::string& placed) { manifest.files[position] = placed; });
 }
 
 Task<Result<FieldAnalysis>> Analyst::analyse_field(const Declaration& declaration, const Manifest& manifest,

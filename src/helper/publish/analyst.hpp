@@ -3,6 +3,7 @@
 
 #include "common/async/semaphore.hpp"
 #include "helper/publish/mapping.hpp"
+#include "helper/publish/shard_calls.hpp"
 
 namespace tp {
 
@@ -12,7 +13,8 @@ class Analyst {
 
   // Runs the analyses that the fields declare, stores their attachments and adds both to the manifest.
   // One that is interrupted fails the call, unless this is the last try.
-  Task<Result<>> analyse(const Declaration& declaration, Manifest& manifest, bool is_last_try);
+  Task<Result<>> analyse(ShardCalls& shards, const Declaration& declaration, Manifest& manifest,
+                         bool is_last_try);
 
  private:
   // Each plug-in has its own permits, and so have the built-in analyses. One that hangs holds up only its

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/store/upkeep_files.hpp"
+#include "helper/hold/if_up.hpp"
 #include "helper/ledger/chain.hpp"
 #include "helper/ledger/roster_survey.hpp"
 #include "helper/node/tidy.hpp"
@@ -39,11 +40,12 @@ Result<StepDraft> draft_manifest(Store& /*store*/, const RunRef& run, StepIndex 
   return draft_blocks(run->declaration, step, records);
 }
 
-Task<Result<StepDraft>> draft_of(Node& node, RunRef run, StepIndex step, Collection collection,
-                                 std::shared_ptr<Trial> trial, Procession& procession) {
+Task<Result<StepDraft>> draft_of(Node& node, ShardCalls& shards, RunRef run, StepIndex step,
+                                 Collection collection, std::shared_ptr<Trial> trial,
+                                 Procession& procession) {
   if (run->declaration.writers > 0)
-    co_return co_await read_whole_step(node, run, step, std::move(collection.records), std::move(trial),
-                                       procession);
+    co_return co_await read_whole_step(node, shards.for_new_files(), run, step, std::move(collection.records),
+                                       std::move(trial), procession);
   co_return co_await node.in_store(Lane::kPublish, draft_manifest, run, step,
                                    std::make_shared<Collection>(std::move(collection)));
 }
@@ -62,6 +64,25 @@ uint64_t guess_memory(const Declaration& declaration, size_t blocks) {
 std::shared_ptr<void> count_towards(const std::shared_ptr<uint64_t>& used, uint64_t bytes) {
   *used += bytes;
   return {used.get(), [used, bytes](void* /*room*/) { *used -= bytes; }};
+}
+
+std::set<HelperId> first_holders(const Directory& directory, std::span<const Vote> votes) {
+  std::set<Incarnation> firsts;
+  for (const Vote& vote : votes) {
+    if (!vote.holders.empty()) firsts.insert(vote.holders.front());
+  }
+  std::set<HelperId> holders;
+  for (const Incarnation first : firsts) {
+    if (const HelperEntry* helper = if_up(directory, first)) holders.insert(helper->identity.id);
+  }
+  return holders;
+}
+
+void tell_holders(Node& node, const StepName& step, const std::set<HelperId>& holders) {
+  for (const HelperId& holder : holders) {
+    if (const HelperEntry* helper = node.directory.helper(holder))
+      node.rpc.tell(node.peers.link(helper->identity.address), StepIsPublished{step});
+  }
 }
 
 StepProblem problem_of(std::string message, std::vector<Slot> at_fault, bool permanent = false) {
@@ -103,7 +124,7 @@ Assembler::Assembler(Node& node, Analyst& analyst, size_t least_early_flush)
     : node_(node),
       analyst_(analyst),
       flusher_(node, least_early_flush),
-      writer_(node),
+      writer_(node, flusher_.shards()),
       wide_drafts_(node.loop, kWideDraftsAtOnce),
       draft_bytes_(node.loop, kMostBytesOfNarrowDrafts) {
   serve_holder_census(node_);
@@ -147,7 +168,9 @@ std::shared_ptr<uint64_t> Assembler::wide_bytes_of(const std::string& owner) {
 Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::vector<Vote> votes,
                                              ProcessionRef procession, StageTimes& times) {
   const RunId id = run->declaration.id;
-  Result<Publication> outcome = co_await attempt(run, step, std::move(votes), procession, times);
+  std::set<HelperId> holders = first_holders(node_.directory, votes);
+  Result<Publication> outcome = co_await attempt(run, step, std::move(votes), procession, times, holders);
+  if (outcome && outcome->visible()) tell_holders(node_, {id, step}, holders);
   const StepIndex oldest =
       outcome && outcome->visible() ? step + 1 : procession->next_at(Procession::Gate::kVisible);
   std::erase_if(failed_analyses_, [&](const auto& item) {
@@ -158,12 +181,14 @@ Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::ve
 }
 
 Task<Result<Publication>> Assembler::attempt(RunRef run, StepIndex step, std::vector<Vote> votes,
-                                             ProcessionRef procession, StageTimes& times) {
+                                             ProcessionRef procession, StageTimes& times,
+                                             std::set<HelperId>& holders) {
   const StepName name{run->declaration.id, step};
   Result<bool> published = co_await node_.in_store(Lane::kPublish, find_published, name);
   if (!published) co_return fail(published.error());
   if (!*published) {
-    Result<Publication> publication = co_await assemble(run, name, std::move(votes), procession, times);
+    Result<Publication> publication =
+        co_await assemble(run, name, std::move(votes), procession, times, holders);
     if (publication && publication->kind == Publication::Kind::kByThisHelper) {
       node_.count("steps_published");
       co_return publication;
@@ -185,7 +210,7 @@ Task<Result<Publication>> Assembler::attempt(RunRef run, StepIndex step, std::ve
 Task<Result<>> Assembler::analyse(StepName step, const Declaration& declaration, Manifest& manifest) {
   for (const size_t files = manifest.files.size();;) {
     const bool is_last_try = failed_analyses_[step] + 1 >= kMostAnalysisTries;
-    Result<> analysed = co_await analyst_.analyse(declaration, manifest, is_last_try);
+    Result<> analysed = co_await analyst_.analyse(flusher_.shards(), declaration, manifest, is_last_try);
     if (analysed) {
       std::erase_if(interrupted_,
                     [&](const RunId& run) { return run == step.run || !node_.directory.run(run); });
@@ -210,7 +235,7 @@ Task<Result<>> Assembler::recount(StepDraft& draft) {
     plain.nodal = {};
     field.recount = false;
   }
-  const Result<> analysed = co_await analyst_.analyse(counted, draft.manifest, false);
+  const Result<> analysed = co_await analyst_.analyse(flusher_.shards(), counted, draft.manifest, false);
   if (!analysed) co_return analysed;
   for (FieldResult& field : draft.manifest.fields) {
     if (!counted.fields[field.field].recount) continue;
@@ -225,7 +250,8 @@ Task<Result<>> Assembler::recount(StepDraft& draft) {
 }
 
 Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::vector<Vote> votes,
-                                              ProcessionRef procession, StageTimes& times) {
+                                              ProcessionRef procession, StageTimes& times,
+                                              std::set<HelperId>& holders) {
   const Declaration& declaration = run->declaration;
   Collector collector(node_, flusher_, declaration, step.step, votes);
   // The store may be full, and second copies of later steps would take the room that the oldest needs.
@@ -238,15 +264,15 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     co_return without_records(declaration, step.step, std::move(*collection));
   }
   times.transfer(collection->waited, StageTimes::kIndexes, StageTimes::kPacks);
-  node_.count("blocks_flushed_at_publication", collection->asked_for);
-  const size_t asked_for = collection->asked_for;
+  const Instant shown = collection->shown;
+  holders.merge(collection->writers);
   const uint64_t bytes = declaration.writers > 0 ? memory_to_draft(collection->records) : 0;
   Allowance allowance = co_await allow_draft(bytes, guess_memory(declaration, votes.size()), run->owner,
                                              step.step, *procession);
   if (!procession->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
   const std::shared_ptr<Trial> trial = begin_trial(node_, step, bytes_ahead_);
   Result<StepDraft> draft =
-      co_await draft_of(node_, run, step.step, std::move(*collection), trial, *procession);
+      co_await draft_of(node_, flusher_.shards(), run, step.step, std::move(*collection), trial, *procession);
   allowance.permit.reset();  // Its analyses must not hold up other runs.
   if (!procession->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
   if (!draft) co_return fail(draft.error());
@@ -286,7 +312,7 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   if (!analysed) co_return fail(analysed.error());
   times.mark(StageTimes::kAnalyses);
   if (manifest.whole) {
-    const Result<> indexed = co_await write_whole_step(node_, step, *draft);
+    const Result<> indexed = co_await write_whole_step(node_, flusher_.shards(), step, *draft);
     if (!indexed) co_return fail(indexed.error());
   }
   const bool has_windows = manifest.whole && asks_for_windows(manifest.whole->forms);
@@ -295,14 +321,13 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     if (!noted) co_return fail(noted.error());
   }
   using Outcome = ManifestWriter::Outcome;
-  const Result<Outcome> written = co_await writer_.write(step, std::move(manifest), procession, times);
+  const Result<Outcome> written = co_await writer_.write(step, std::move(manifest), shown, procession, times);
   if (!written) co_return fail(written.error());
   if (*written == Outcome::kDroppedOut) co_return Publication{Publication::Kind::kDroppedOut};
   if (on_upkeep_due && (has_windows || asks_for_upkeep(declaration))) on_upkeep_due(step.run);
   if (times.total() - times.of(StageTimes::kQueue) > kSlow) {
-    spdlog::info("{} of {} was slow to publish, with {} of {} blocks to flush: {}",
-                 declaration.step_name(step.step), to_string(step.run), asked_for, votes.size(),
-                 times.describe());
+    spdlog::info("{} of {} was slow to publish, with {} blocks: {}", declaration.step_name(step.step),
+                 to_string(step.run), votes.size(), times.describe());
   }
   if (!remark.empty())
     spdlog::warn("in {} of {}, {}", declaration.step_name(step.step), to_string(step.run), remark);

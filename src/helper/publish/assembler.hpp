@@ -21,7 +21,7 @@ struct Publication {
   };
   Kind kind = Kind::kWaiting;
   StepProblem problem;
-  // If so, its manifest is durable and its folder is tidy.
+  // If so, its manifest is durable.
   [[nodiscard]] bool visible() const { return kind <= Kind::kByAnother; }
 };
 
@@ -54,9 +54,10 @@ class Assembler {
   Task<Allowance> allow_draft(uint64_t bytes, uint64_t guessed, std::string owner, StepIndex step,
                               Procession& procession);
   Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes,
-                                    ProcessionRef procession, StageTimes& times);
+                                    ProcessionRef procession, StageTimes& times, std::set<HelperId>& holders);
   Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes,
-                                     ProcessionRef procession, StageTimes& times);
+                                     ProcessionRef procession, StageTimes& times,
+                                     std::set<HelperId>& holders);
   Task<Result<>> analyse(StepName step, const Declaration& declaration, Manifest& manifest);
   // Mends the statistics of the fields that the draft marks for it, which their analyses then start from.
   Task<Result<>> recount(StepDraft& draft);

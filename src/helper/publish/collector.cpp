@@ -1,24 +1,16 @@
 #include "helper/publish/collector.hpp"
 
-#include "common/store/results.hpp"
 #include "common/store/run_files.hpp"
-#include "helper/hold/step_files.hpp"
 #include "helper/node/catch_up.hpp"
 #include "helper/publish/holder_census.hpp"
 
 namespace tp {
 namespace {
 
-constexpr size_t kIndexesAtOnce = 16;
+constexpr int kMostRepackings = 2;  // In one attempt.
 constexpr size_t kRecordsInATurn = 8192;
 constexpr uint64_t kStatsBytesInATurn = uint64_t{1} << 20;
 constexpr uint64_t kMostStatsBytes = uint64_t{16} << 20;
-
-using PackIndex = std::pair<std::string, Result<std::vector<PackEntry>>>;
-
-PackIndex read_index(Store& store, const StepName& step, const std::string& name) {
-  return {name, read_pack_index(store, layout::step_file(step.run, step.step, name))};
-}
 
 std::vector<Slot> seats_of(const std::vector<Slot>& slots) {
   std::set<Slot> seats;
@@ -30,60 +22,161 @@ std::vector<Slot> seats_of(const std::vector<Slot>& slots) {
 
 Collector::Collector(Node& node, Flusher& flusher, const Declaration& declaration, StepIndex step,
                      std::span<const Vote> votes)
-    : node_(node), flusher_(flusher), declaration_(declaration), step_{declaration.id, step} {
+    : node_(node),
+      flusher_(flusher),
+      declaration_(declaration),
+      step_{declaration.id, step},
+      packs_(node, flusher.shards(), step_) {
   for (const Vote& vote : votes) missing_.emplace(vote.slot, &vote);
 }
 
 Task<Result<Collection>> Collector::collect() {
   static constexpr std::array kRounds{Round::kPackers, Round::kOtherHolders, Round::kAllHolders,
                                       Round::kEveryone, Round::kEveryoneAgain};
-  if (missing_.size() >= flusher_.least_for_a_round()) {  // Much of it may have been written early.
-    const Result<> scanned = co_await scan();
-    if (!scanned) co_return fail(scanned.error());
-  }
-  Collection collection;
-  collection.asked_for = missing_.size();
+  int repackings = 0;
   for (size_t next = 0; next < kRounds.size();) {
     const Round round = kRounds[next++];
-    if (missing_.empty() || (round == Round::kEveryoneAgain && !collection.unheard.empty())) break;
-    if (round == Round::kEveryone && explained_by(collection.unheard)) break;
+    if (missing_.empty() || (round == Round::kEveryoneAgain && (doubt_ || !collection_.unheard.empty())))
+      break;
+    if (round == Round::kEveryone && explained_by(collection_.unheard)) break;
     if (round == Round::kOtherHolders && failed_.empty() && !flusher_.passes_one_over()) continue;
     if (before_others && !failed_.empty()) {
       const bool goes_on = co_await before_others();
       if (!goes_on) break;
     }
-    if (round == Round::kAllHolders || round == Round::kEveryoneAgain) {
-      const Result<bool> moved = co_await node_.in_store(Lane::kBulk, bring_back, step_.run);
-      if (!moved) co_return fail(moved.error());
-    }
-    if (round == Round::kEveryoneAgain) {
-      const Result<> current = co_await catch_up_with_etcd(node_);
-      if (!current)
-        co_return fail(Code::kUnavailable, "some blocks are on no known helper, and etcd does not answer");
-    } else if (round == Round::kOtherHolders) {
-      node_.count("flush_other_holders");
-    } else if (round != Round::kPackers) {
-      node_.count(round == Round::kEveryone ? "flush_everyone" : "flush_all_holders");
-    }
-    const Instant asked = node_.loop.now();
-    const auto on_lag = round == Round::kPackers ? Flusher::OnLag::kLeave : Flusher::OnLag::kWait;
-    collection.unheard = co_await flusher_.flush(orders_for(round), on_lag);
-    collection.waited += node_.loop.now() - asked;
-    failed_.insert(collection.unheard.begin(), collection.unheard.end());
+    const Result<> prepared = co_await prepare_for(round);
+    if (!prepared) co_return fail(prepared.error());
     const size_t known_parts = earlier_parts_.size();
-    const Result<> scanned = co_await scan();
-    if (!scanned) co_return fail(scanned.error());
+    const Result<bool> are_fit = co_await ask_holders(round);
+    if (!are_fit) co_return fail(are_fit.error());
+    if (earlier_parts_.size() > known_parts || (!*are_fit && repackings++ < kMostRepackings)) {
+      next = 0;
+      continue;
+    }
+    const Result<> searched = co_await search(ShardCalls::Patience::kUntilLate, round >= Round::kAllHolders);
+    if (!searched) co_return fail(searched.error());
     if (earlier_parts_.size() > known_parts) next = 0;
   }
-  if (!missing_.empty() && collection.unheard.empty())
-    collection.unheard = co_await unlisted_among(node_, holders_of_missing());
-  collection.missing = declaration_.writers > 0 ? seats_of(missing_slots()) : missing_slots();
-  collection.records.reserve(found_.size());
-  while (!found_.empty()) {
-    collection.records.push_back(std::move(found_.extract(found_.begin()).mapped()));
-    if (collection.records.size() % kRecordsInATurn == 0) co_await sleep(node_.loop, 1ms);
+  if (doubt_) {
+    const Result<> resolved = co_await search_once_more();
+    if (!resolved) co_return fail(resolved.error());
   }
-  co_return collection;
+  if (!missing_.empty() && collection_.unheard.empty())
+    collection_.unheard = co_await unlisted_among(node_, holders_of_missing());
+  collection_.missing = declaration_.writers > 0 ? seats_of(missing_slots()) : missing_slots();
+  collection_.shown = packs_.shown();
+  collection_.records.reserve(found_.size());
+  while (!found_.empty()) {
+    collection_.records.push_back(std::move(found_.extract(found_.begin()).mapped()));
+    if (collection_.records.size() % kRecordsInATurn == 0) co_await sleep(node_.loop, 1ms);
+  }
+  co_return std::move(collection_);
+}
+
+Task<Result<>> Collector::prepare_for(Round round) {
+  if (round == Round::kAllHolders || round == Round::kEveryoneAgain) {
+    const Result<bool> moved = co_await node_.in_store(Lane::kBulk, bring_back, step_.run);
+    if (!moved) co_return fail(moved.error());
+  }
+  if (round == Round::kEveryoneAgain) {
+    const Result<> current = co_await catch_up_with_etcd(node_);
+    if (!current)
+      co_return fail(Code::kUnavailable, "some blocks are on no known helper, and etcd does not answer");
+  } else if (round == Round::kOtherHolders) {
+    node_.count("flush_other_holders");
+  } else if (round != Round::kPackers) {
+    node_.count(round == Round::kEveryone ? "flush_everyone" : "flush_all_holders");
+  }
+  co_return Result<>();
+}
+
+// False if a pack that they told of is unfit.
+Task<Result<bool>> Collector::ask_holders(Round round) {
+  const Instant asked = node_.loop.now();
+  const auto on_lag = round == Round::kPackers ? Flusher::OnLag::kLeave : Flusher::OnLag::kWait;
+  Flushed flushed = co_await flusher_.flush(orders_for(round), on_lag);
+  collection_.waited += node_.loop.now() - asked;
+  collection_.unheard = std::move(flushed.unheard);
+  failed_.insert(collection_.unheard.begin(), collection_.unheard.end());
+  std::vector<PackWord> told;
+  for (auto& [writer, packs] : flushed.packs) {
+    collection_.writers.insert(writer);
+    std::ranges::transform(packs, std::back_inserter(told_[writer]), &PackWord::name);
+    std::ranges::move(packs, std::back_inserter(told));
+  }
+  const Result<std::vector<std::string>> unfit = co_await packs_.look_at(std::move(told));
+  if (!unfit) co_return fail(unfit.error());
+  const bool are_fit = unfit->empty();
+  if (!are_fit) node_.count("pack_found_unfit", unfit->size());
+  unfit_.insert(unfit->begin(), unfit->end());
+  co_await take_found();
+  co_return are_fit;
+}
+
+// A pack that nobody vouches for is most likely still being written, so copying it comes late.
+Task<Result<>> Collector::search(ShardCalls::Patience patience, bool may_copy) {
+  for (bool has_rebuilt = false; !missing_.empty(); has_rebuilt = true) {
+    node_.count("store_searched_for_blocks");
+    const Result<> begun = co_await packs_.look_everywhere(patience, holders_of_missing());
+    if (!begun) co_return begun;
+    co_await take_found();
+    doubt_ = packs_.doubt();
+    if (doubt_ && !flusher_.shards().has_several() && !missing_.empty()) co_return fail(*doubt_);
+    for (FoundPack& pack : unvouched_) {
+      const auto wanted = std::bind_front(&Collector::is_wanted, this);
+      if (!may_copy || std::ranges::none_of(pack.entries, wanted)) continue;
+      const Result<std::optional<std::string>> name = co_await packs_.vouch_for(pack.name);
+      if (!name) doubt_ = name.error();
+      if (!name || !*name) continue;
+      pack.name = **name;
+      co_await take_all(std::move(pack));
+    }
+    if (has_rebuilt || missing_.empty()) break;
+    std::set<RecordKey> missing;
+    for (const auto& [slot, vote] : missing_) missing.insert({slot, vote->digest});
+    const Result<bool> rebuilt = co_await packs_.rebuild(std::move(missing));
+    if (!rebuilt) co_return fail(rebuilt.error());
+    if (!*rebuilt) break;
+  }
+  co_return Result<>();
+}
+
+// A shard that is late may be only slow. The rounds were cut short, so nothing counts as lost after this.
+Task<Result<>> Collector::search_once_more() {
+  const Error doubt = *doubt_;
+  const Result<> searched = co_await search(ShardCalls::Patience::kUntilSilent, true);
+  if (!searched || missing_.empty()) co_return searched;
+  node_.count("step_waits_for_the_store");
+  co_return fail(Code::kUnavailable, "waiting for {}, which no helper has given: {}",
+                 describe_block(declaration_, step_.step, missing_slots().front()),
+                 doubt_.value_or(doubt).message);
+}
+
+Task<> Collector::take_found() {
+  unvouched_.clear();
+  while (!missing_.empty()) {
+    std::optional<FoundPack> pack = co_await packs_.next();
+    if (!pack) break;
+    if (pack->is_vouched_for) {
+      co_await take_all(std::move(*pack));
+    } else {
+      unvouched_.push_back(std::move(*pack));
+    }
+  }
+}
+
+Task<> Collector::take_all(FoundPack pack) {
+  for (PackEntry& entry : pack.entries) {
+    const uint64_t turn = stats_bytes_ / kStatsBytesInATurn;
+    take(pack.name, std::move(entry));
+    // Heavy indexes come faster than they are taken in, and many in a row would hold up every other run.
+    if (stats_bytes_ / kStatsBytesInATurn > turn) co_await sleep(node_.loop, 1ms);
+  }
+}
+
+bool Collector::is_wanted(const PackEntry& entry) const {
+  const auto vote = missing_.find(entry.header.slot);
+  return vote != missing_.end() && vote->second->digest == entry.header.digest;
 }
 
 std::vector<const Vote*> Collector::missing_votes() const {
@@ -107,7 +200,20 @@ std::set<Incarnation> Collector::holders_of_missing() const {
 }
 
 std::vector<FlushOrder> Collector::orders_for(Round round) const {
-  if (round <= Round::kOtherHolders) return flusher_.plan(step_, missing_votes(), failed_, Need::kAwaited);
+  std::vector<FlushOrder> orders = round <= Round::kOtherHolders
+                                       ? flusher_.plan(step_, missing_votes(), failed_, Need::kAwaited)
+                                       : orders_to_all(round);
+  for (FlushOrder& order : orders) {
+    Flush& request = order.request;
+    request.lets_go = lets_go;
+    if (const auto told = told_.find(request.to); told != told_.end()) request.known = told->second;
+    std::ranges::copy_if(request.known, std::back_inserter(request.unfit),
+                         [this](const std::string& pack) { return unfit_.contains(pack); });
+  }
+  return orders;
+}
+
+std::vector<FlushOrder> Collector::orders_to_all(Round round) const {
   const std::set<Incarnation> holders = holders_of_missing();
   const std::vector<Slot> slots = missing_slots();
   std::vector<FlushOrder> orders;
@@ -117,7 +223,8 @@ std::vector<FlushOrder> Collector::orders_for(Round round) const {
                             ? helper.state != HelperState::kLost
                             : holders.contains(incarnation) && flusher_.holder(incarnation) != nullptr;
     if (wanted)
-      orders.push_back({helper.identity.address, {step_, slots, id, Need::kAwaited, !stripes_.empty()}});
+      orders.push_back(
+          {helper.identity.address, {step_, slots, id, Need::kAwaited, packs_.has_seen_stripes()}});
   }
   return orders;
 }
@@ -135,52 +242,6 @@ bool Collector::explained_by(const std::vector<HelperId>& unheard) const {
     return std::ranges::any_of(item.second->holders, is_slow) &&
            std::ranges::none_of(item.second->holders, has_gone);
   });
-}
-
-Task<Result<>> Collector::scan() {
-  const Result<> read = co_await read_packs();
-  if (!read || stripes_.empty() || missing_.empty()) co_return read;
-  std::set<RecordKey> missing;
-  for (const auto& [slot, vote] : missing_) missing.insert({slot, vote->digest});
-  for (const std::string& stripe : stripes_) {
-    const std::string pack = fmt::format("{}{:016x}{}", prefix_of(node_.self.incarnation),
-                                         node_.loop.random(), layout::kPackSuffix);
-    const Result<bool> rebuilt =
-        co_await node_.in_store(Lane::kBulk, rebuild_in_store, step_, stripe, missing, pack);
-    if (!rebuilt) co_return fail(rebuilt.error());
-    if (*rebuilt) node_.count("record_rebuilt_in_store");
-  }
-  co_return co_await read_packs();
-}
-
-Task<Result<>> Collector::read_packs() {
-  const std::string folder = layout::step_folder(step_.run, step_.step);
-  const Result<std::vector<StoreEntry>> files =
-      co_await node_.in_store(Lane::kPublish, in_folder_of(step_.run, &Store::list), folder);
-  if (!files) co_return fail(files.error());
-  std::vector<std::string> unread;
-  for (const StoreEntry& file : *files) {
-    if (file.is_file_ending(layout::kStripeSuffix)) stripes_.insert(file.name);
-    if (file.is_file_ending(layout::kPackSuffix) && scanned_.insert(file.name).second)
-      unread.push_back(file.name);
-  }
-  const Inbox<PackIndex> indexes(node_.loop);
-  for (size_t asked = 0, read = 0; read < unread.size(); ++read) {
-    for (; asked < std::min(unread.size(), read + kIndexesAtOnce); ++asked)
-      node_.in_store(indexes, Lane::kPublish, read_index, step_, unread[asked]);
-    PackIndex index = co_await indexes;
-    if (!index.second && index.second.error().code == Code::kCorrupt) continue;
-    if (!index.second) co_return fail(index.second.error());
-    const uint64_t size = std::ranges::find(*files, index.first, &StoreEntry::name)->size;
-    for (PackEntry& entry : *index.second) {
-      if (!entry.fits_in(size)) continue;  // Another pack may have it whole.
-      const uint64_t turn = stats_bytes_ / kStatsBytesInATurn;
-      take(index.first, std::move(entry));
-      // Heavy indexes come faster than they are taken in, and many in a row would hold up every other run.
-      if (stats_bytes_ / kStatsBytesInATurn > turn) co_await sleep(node_.loop, 1ms);
-    }
-  }
-  co_return Result<>();
 }
 
 // Packs also hold refused and duplicate records. Only one with the decided digest, which fits the

@@ -45,7 +45,7 @@ bool Flusher::lags(const HelperId& helper) const {
   return laggard_.rounds > 1 && helper == laggard_.helper && node_.loop.now() - laggard_.last < kLaggardsRest;
 }
 
-Task<std::vector<HelperId>> Flusher::flush(std::vector<FlushOrder> orders, OnLag on_lag) {
+Task<Flushed> Flusher::flush(std::vector<FlushOrder> orders, OnLag on_lag) {
   const Inbox<Outcome> outcomes(node_.loop);
   const Instant began = node_.loop.now();
   std::multiset<HelperId> awaited;
@@ -54,17 +54,21 @@ Task<std::vector<HelperId>> Flusher::flush(std::vector<FlushOrder> orders, OnLag
     awaited.insert(order.request.to);
     calls.spawn(ask(std::move(order), outcomes));
   }
-  std::vector<HelperId> unheard;
+  Flushed flushed;
+  const auto note = [&flushed](Outcome& outcome) {
+    if (!outcome.answer) return flushed.unheard.push_back(outcome.helper);
+    if (!outcome.answer->packs.empty()) flushed.packs[outcome.helper] = std::move(outcome.answer->packs);
+  };
   while (awaited.size() > 1) {
-    const Outcome outcome = co_await outcomes;
+    Outcome outcome = co_await outcomes;
     awaited.erase(awaited.find(outcome.helper));
-    if (!outcome.is_done) unheard.push_back(outcome.helper);
+    note(outcome);
   }
-  if (awaited.empty()) co_return unheard;
-  const std::optional<Outcome> last =
+  if (awaited.empty()) co_return flushed;
+  std::optional<Outcome> last =
       co_await await_last(outcomes, *awaited.begin(), began, orders.size() > 1, on_lag);
-  if (last && !last->is_done) unheard.push_back(last->helper);
-  co_return unheard;
+  if (last) note(*last);
+  co_return flushed;
 }
 
 // The rounds of a backlog all begin before the first has ended. So a lag counts as soon as it shows, and for
@@ -75,7 +79,7 @@ Task<std::optional<Flusher::Outcome>> Flusher::await_last(Inbox<Outcome> outcome
   if (others_took >= pace_.took || began - pace_.when > kLaggardsRest)
     pace_ = {others_took, node_.loop.now()};
   for (bool may_count = has_others;;) {
-    const std::optional<Outcome> outcome = co_await outcomes.until(node_.loop.now() + kWritingHeartbeat);
+    std::optional<Outcome> outcome = co_await outcomes.until(node_.loop.now() + kWritingHeartbeat);
     const Duration took = node_.loop.now() - began;
     if (is_lag(took, others_took) && std::exchange(may_count, false)) {
       const bool is_again = helper == laggard_.helper && began - laggard_.last < 2 * kLaggardsRest;
@@ -87,8 +91,8 @@ Task<std::optional<Flusher::Outcome>> Flusher::await_last(Inbox<Outcome> outcome
 }
 
 Task<> Flusher::ask(FlushOrder order, Inbox<Outcome> outcomes) {
-  const Result<Flush::Reply> answer = co_await patience_.ask(node_.peers.link(order.address), order.request);
-  outcomes.push({order.request.to, answer.has_value()});
+  Result<Flush::Reply> answer = co_await patience_.ask(node_.peers.link(order.address), order.request);
+  outcomes.push({order.request.to, std::move(answer)});
 }
 
 }  // namespace tp

@@ -3,6 +3,7 @@
 
 #include "helper/ledger/messages.hpp"
 #include "helper/node/node.hpp"
+#include "helper/publish/shard_calls.hpp"
 #include "helper/publish/writing_patience.hpp"
 
 namespace tp {
@@ -10,6 +11,11 @@ namespace tp {
 struct FlushOrder {
   Address address;
   Flush request;
+};
+
+struct Flushed {
+  std::vector<HelperId> unheard;  // They refused, or were silent.
+  std::map<HelperId, std::vector<PackWord>> packs;
 };
 
 class Flusher {
@@ -25,20 +31,22 @@ class Flusher {
   // One that has lately been far slower than all others comes last. `votes` are in slot order.
   [[nodiscard]] std::vector<FlushOrder> plan(const StepName& step, std::span<const Vote* const> votes,
                                              const std::set<HelperId>& failed, Need need) const;
-  // Gives the helpers that refused or were silent. With kLeave, it may end before one that has come to be
-  // passed over has answered. The caller then plans again.
-  Task<std::vector<HelperId>> flush(std::vector<FlushOrder> orders, OnLag on_lag = OnLag::kWait);
+  // With kLeave, it may end before one that has come to be passed over has answered. The caller then plans
+  // again.
+  Task<Flushed> flush(std::vector<FlushOrder> orders, OnLag on_lag = OnLag::kWait);
   // Null if it has left, restarted, lost its lease or been forgotten.
   [[nodiscard]] const HelperEntry* holder(Incarnation incarnation) const;
 
   // For a helper that is known to be slow with the store.
   void pass_over(const HelperId& helper) { laggard_ = {helper, 2, node_.loop.now()}; }
   [[nodiscard]] bool passes_one_over() const { return lags(laggard_.helper); }
+  // That the holders write to.
+  ShardCalls& shards() { return shards_; }
 
  private:
   struct Outcome {
     HelperId helper;
-    bool is_done = false;
+    Result<Flush::Reply> answer;
   };
   // The helper that has held up the last rounds alone.
   struct Laggard {
@@ -62,6 +70,7 @@ class Flusher {
   WritingPatience patience_;
   Laggard laggard_;
   Pace pace_;
+  ShardCalls shards_{node_, Lane::kPublish};
 };
 
 }  // namespace tp

@@ -1,5 +1,6 @@
 #include "helper/publish/manifest_writer.hpp"
 
+#include "common/async/side_by_side.hpp"
 #include "common/format/layout.hpp"
 #include "common/store/manifest_marks.hpp"
 #include "common/store/results.hpp"
@@ -17,12 +18,8 @@ constexpr Duration kLongestWrite = 1s;  // That a drain waits for.
 // Agreeing takes six requests, and a create one. With more, a manifest's time would only be further off.
 constexpr StepIndex kMostAgreedAhead = 7;
 constexpr int64_t kMostEarlyDateMs = 3000;
-
-// A pack may be listed before its writer has synced the folder. Tells whether the store agrees first.
-Result<bool> sync_step(RunFolder& store, const StepName& step, bool has_files) {
-  const Result<> synced = has_files ? store.sync(layout::step_folder(step.run, step.step)) : Result<>();
-  return synced.map([&] { return store.agrees_first(); });
-}
+constexpr Duration kShownLately = 500ms;
+constexpr size_t kShardsTidiedAtOnce = 4;
 
 struct EncodedManifest {
   std::optional<Buffer> bytes;  // Nothing if the step has a manifest already.
@@ -59,19 +56,21 @@ Result<bool> create_manifest(RunFolder& store, const StepName& step, const std::
 }
 
 Result<> tidy_after_create(RunFolder& store, const StepName& step, const EncodedManifest& encoded,
-                           bool created) {
+                           bool created, bool has_one_shard) {
   const std::string key = layout::manifest(step.run, step.step);
   const Result<> kept = encoded.bytes ? withdraw_if_removed(store, key, *encoded.bytes) : Result<>();
   std::ignore = store.end_agreement(key);  // What is left of it does no harm.
   if (!kept) return kept;
   if (created && encoded.files) {
-    return store.overlap(2, [&](size_t index) {
-      if (index == 0) return remove_all_but(store, step, *encoded.files);
+    return store.overlap(has_one_shard ? 2 : 1, [&](size_t index) {
+      if (index == 1) return remove_all_but(store, step, *encoded.files);
       std::ignore = mark_manifest(store, step.run, step.step);  // Or else the sweep does.
       return Result<>();
     });
   }
-  return tidy_if_published(store, step).map([](bool /*published*/) {});
+  return tidy_if_published(store, step).and_then([](bool is_whole) {
+    return is_whole ? Result<>() : fail(Code::kUnavailable, "cannot read the manifest back");
+  });
 }
 
 Result<> sweep_step(Store& store, const StepName& step) {
@@ -96,18 +95,25 @@ Result<bool> find_published(Store& store, const StepName& step) {
 struct ManifestWriter::Job {
   StepName step;
   std::shared_ptr<Manifest> manifest;
+  Instant shown;
   ProcessionRef procession;
   StageTimes times;
+};
+
+struct ManifestWriter::Sweep {
+  StepName step;
+  std::optional<std::vector<std::string>> kept;  // The files of its durable manifest, if on several shards.
+  std::set<ShardId> tidy;
 };
 
 bool ManifestWriter::is_writing() const {
   return writes_ > 0 && node_.loop.now() < last_write_ + kLongestWrite;
 }
 
-Task<Result<ManifestWriter::Outcome>> ManifestWriter::write(StepName step, Manifest manifest,
+Task<Result<ManifestWriter::Outcome>> ManifestWriter::write(StepName step, Manifest manifest, Instant shown,
                                                             ProcessionRef procession, StageTimes& times) {
-  const auto job = std::make_shared<Job>(
-      Job{std::move(step), std::make_shared<Manifest>(std::move(manifest)), std::move(procession), times});
+  const auto job = std::make_shared<Job>(Job{std::move(step), std::make_shared<Manifest>(std::move(manifest)),
+                                             shown, std::move(procession), times});
   const Inbox<Result<Outcome>> done(node_.loop);
   scope_.spawn(see_through(job, done));
   Result<Outcome> outcome = co_await done;
@@ -128,19 +134,20 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
   using Gate = Procession::Gate;
   const StepName& step = job.step;
   Procession& procession = *job.procession;
-  const Result<bool> agrees_first = co_await node_.in_store(Lane::kPublish, in_folder_of(step.run, sync_step),
-                                                            step, !job.manifest->files.empty());
-  if (!agrees_first) co_return fail(agrees_first.error());
+  const bool agrees_first = co_await node_.in_store(Lane::kPublish, &Store::agrees_first);
   job.times.mark(StageTimes::kManifest);
 
-  co_await procession.reach(Gate::kVisible, step.step, *agrees_first ? kMostAgreedAhead : 0);
+  co_await procession.reach(Gate::kVisible, step.step, agrees_first ? kMostAgreedAhead : 0);
   const bool may_date = co_await procession.reach(Gate::kDated, step.step);
   if (!may_date) co_return Outcome::kDroppedOut;
   job.times.mark(StageTimes::kQueue);
+  const Result<> answering = co_await check_shards(job);
+  if (!answering) co_return fail(answering.error());
   job.manifest->run = step.run.uid;
   const int64_t date = job.manifest->published_unix_ms = node_.date_unix_ms();
   procession.pass(Gate::kDated, step.step);
-  scope_.spawn(sweep_later(step));  // Even a write that fails may have taken effect.
+  const auto sweep = std::make_shared<Sweep>(Sweep{step});
+  scope_.spawn(sweep_later(sweep));  // Even a write that fails may have taken effect.
   const EncodedManifest mine = co_await node_.in_store(Lane::kPublish, encode_draft, job.manifest);
   const Result<EncodedManifest> encoded =
       co_await node_.in_store(Lane::kPublish, in_folder_of(step.run, agree_on_manifest), step, mine);
@@ -172,18 +179,61 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
     procession.pass(Gate::kVisible, step.step);
     std::ignore = co_await keep_date_true();  // The create may have hung.
   }
+  const bool has_one_shard = !shards_.has_several();
   const Result<> tidy = co_await node_.in_store(Lane::kPublish, in_folder_of(step.run, tidy_after_create),
-                                                step, *encoded, *created);
+                                                step, *encoded, *created, has_one_shard);
   if (!tidy) co_return fail(tidy.error());
+  if (*created && encoded->files && !has_one_shard) {
+    sweep->kept = encoded->files;
+    scope_.spawn(tidy_now(sweep));
+  }
   co_return *created ? Outcome::kCreated : Outcome::kWasThere;
 }
 
+// Copies go once the step is published, so a shard that has died while the step waited must not be named.
+Task<Result<>> ManifestWriter::check_shards(Job& job) {
+  const std::vector<std::string>& files = job.manifest->files;
+  if (!shards_.has_several() || files.empty() || job.shown > node_.loop.now() - kShownLately)
+    co_return Result<>();
+  const Result<ShardCalls::Shown> shown =
+      co_await shards_.show(job.step, files, ShardCalls::Patience::kUntilSilent);
+  if (!shown) co_return fail(shown.error());
+  if (shown->doubt) co_return fail(*shown->doubt);
+  const auto gone =
+      std::ranges::find_if(files, [&](const auto& file) { return !shown->files.contains(file); });
+  co_return gone == files.end() ? Result<>() : fail(Code::kUnavailable, "its shard does not show {}", *gone);
+}
+
+// True if all are tidy. It leaves those that are late to the next sweep.
+Task<bool> ManifestWriter::tidy_shards(Sweep& sweep) {
+  const Result<std::vector<ShardId>> shards = co_await shards_.with_files(false);
+  if (!shards) co_return false;
+  const auto tidy = [&](size_t index) -> Task<> {
+    const ShardId shard = (*shards)[index];
+    if (sweep.tidy.contains(shard) || shards_.is_past(ShardCalls::Patience::kUntilLate, shard)) co_return;
+    const Result<> tidied = co_await shards_.call(shard, tidy_shard, shard, sweep.step, *sweep.kept);
+    if (tidied) sweep.tidy.insert(shard);
+  };
+  co_await side_by_side(node_.loop, shards->size(), kShardsTidiedAtOnce, tidy);
+  co_return std::ranges::all_of(*shards, [&](ShardId shard) { return sweep.tidy.contains(shard); });
+}
+
+Task<> ManifestWriter::tidy_now(std::shared_ptr<Sweep> sweep) {
+  ++writes_;
+  co_await tidy_shards(*sweep);
+  --writes_;
+}
+
 // Catches the file of a late writer that died before it could look for the manifest.
-Task<> ManifestWriter::sweep_later(StepName step) {
+Task<> ManifestWriter::sweep_later(std::shared_ptr<Sweep> sweep) {
+  Result<> swept = fail(Code::kUnavailable, "not yet");
   for (int tries = 0; tries < kMostSweeps; ++tries) {
     co_await sleep(node_.loop, kSweepDelay);
-    const Result<> swept = co_await node_.in_store(Lane::kPublish, sweep_step, step);
-    if (swept) break;
+    if (tries == 0) sweep->tidy.clear();
+    bool is_tidy = true;
+    if (sweep->kept) is_tidy = co_await tidy_shards(*sweep);
+    if (!swept) swept = co_await node_.in_store(Lane::kPublish, sweep_step, sweep->step);
+    if (swept && is_tidy) break;
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include "common/format/manifest.hpp"
 #include "helper/publish/procession.hpp"
+#include "helper/publish/shard_calls.hpp"
 #include "helper/publish/stage_times.hpp"
 
 namespace tp {
@@ -15,21 +16,28 @@ class ManifestWriter {
  public:
   enum class Outcome : uint8_t { kCreated, kWasThere, kDroppedOut };
 
-  explicit ManifestWriter(Node& node) : node_(node) {}
+  ManifestWriter(Node& node, ShardCalls& shards) : node_(node), shards_(shards) {}
 
-  // The files that the manifest names must be written. Unless the step drops out, its folder is then tidy.
-  Task<Result<Outcome>> write(StepName step, Manifest manifest, ProcessionRef procession, StageTimes& times);
+  // The files that the manifest names must be durable, and their shards have answered since `shown`. Unless
+  // the step drops out, its folder is then tidy. On several shards it is tidied later, as they answer.
+  Task<Result<Outcome>> write(StepName step, Manifest manifest, Instant shown, ProcessionRef procession,
+                              StageTimes& times);
   // To leave now might leave a published step's folder untidy.
   [[nodiscard]] bool is_writing() const;
 
  private:
   struct Job;
+  struct Sweep;
 
   Task<> see_through(std::shared_ptr<Job> job, Inbox<Result<Outcome>> done);
   Task<Result<Outcome>> create_in_turn(Job& job);
-  Task<> sweep_later(StepName step);
+  Task<Result<>> check_shards(Job& job);
+  Task<bool> tidy_shards(Sweep& sweep);
+  Task<> sweep_later(std::shared_ptr<Sweep> sweep);
+  Task<> tidy_now(std::shared_ptr<Sweep> sweep);
 
   Node& node_;
+  ShardCalls& shards_;
   size_t writes_ = 0;
   Instant last_write_;
   Scope scope_;

@@ -17,20 +17,18 @@ constexpr Duration kHeldStepsPatience = 2s;
 Task<Result<bool>> flush_step(Node& node, Flusher& flusher, RunRef run, std::span<Vote> votes) {
   const StepIndex step = votes.front().step;
   Collector collector(node, flusher, run->declaration, step, votes);
+  collector.lets_go = true;
   const Result<Collection> collection = co_await collector.collect();
   if (!collection) co_return fail(collection.error());
-  if (!collection->missing.empty() && !collection->unheard.empty()) {
+  const bool has_all = collection->missing.empty();
+  if (!has_all && !collection->unheard.empty()) {
     co_return fail(Code::kUnavailable, "blocks of {} wait for helper {} to store them",
                    run->declaration.step_name(step), collection->unheard.front());
   }
   for (Vote& vote : votes) {
     if (std::ranges::binary_search(collection->missing, vote.slot)) vote.holders.clear();
   }
-  // A pack may be listed before its writer has synced the folder.
-  const std::string folder = layout::step_folder(run->declaration.id, step);
-  const Result<> synced =
-      co_await node.in_store(Lane::kControl, in_folder_of(run->declaration.id, &Store::sync), folder);
-  co_return synced.map([&] { return collection->missing.empty(); });
+  co_return has_all;
 }
 
 Task<Result<bool>> flush_steps(Node& node, Flusher& flusher, RunRef run, MergedLedger& ledger,
@@ -71,8 +69,10 @@ Task<Result<bool>> flush_aside(Flusher& flusher, RunRef run, const MergedLedger&
   for (const auto& [step, votes] : steps) {
     const StepName name{run->declaration.id, step};
     for (uint32_t round = 0;; ++round) {
-      const std::vector<HelperId> unheard =
-          co_await flusher.flush(flusher.plan(name, votes, failed, Need::kAwaited));
+      std::vector<FlushOrder> orders = flusher.plan(name, votes, failed, Need::kAwaited);
+      for (FlushOrder& order : orders) order.request.lets_go = true;
+      const Flushed flushed = co_await flusher.flush(std::move(orders));
+      const std::vector<HelperId>& unheard = flushed.unheard;
       if (unheard.empty()) break;
       failed.insert(unheard.begin(), unheard.end());
       if (round < run->ledger.failures) continue;
@@ -101,7 +101,8 @@ Task<> flush_unended(Node& node, RunRef run) {
   for (size_t awaited = asked.size(); awaited > 0; --awaited) {
     const Answer<HeldSteps::Reply> answer = co_await answers;
     for (const StepName& step : answer.result.value_or(HeldSteps::Reply()))
-      orders.push_back({asked[answer.from].address, {.step = step, .to = asked[answer.from].id}});
+      orders.push_back(
+          {asked[answer.from].address, {.step = step, .to = asked[answer.from].id, .lets_go = true}});
   }
   co_await flusher.flush(std::move(orders));
 }

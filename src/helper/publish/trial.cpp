@@ -4,6 +4,7 @@
 
 #include "common/format/layout.hpp"
 #include "common/store/run_folder.hpp"
+#include "common/store/shards.hpp"
 
 namespace tp {
 namespace {
@@ -16,14 +17,15 @@ constexpr Duration kFirstRest = 300s;
 }  // namespace
 
 std::string Trial::key() const {
-  return layout::step_file(step_.run, step_.step,
-                           fmt::format("{}-{:016x}{}", unix_ms_, incarnation_, kTrialSuffix));
+  return layout::step_file(
+      step_.run, step_.step,
+      name_on_shard(fmt::format("{}-{:016x}{}", unix_ms_, incarnation_, kTrialSuffix), kCatalog));
 }
 
 Result<> Trial::allow(Store& store, uint64_t bytes) {
   if (has_note_ || bytes <= kMostBytesToAssemble) return {};
   const std::string folder = layout::step_folder(step_.run, step_.step);
-  const Result<std::vector<StoreEntry>> files = store.list(folder);
+  const Result<std::vector<StoreEntry>> files = list_on_shard(store, kCatalog, folder);
   if (!files) return fail(files.error());
   int notes = 0;
   int64_t newest = 0;

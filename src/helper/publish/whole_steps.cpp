@@ -28,6 +28,7 @@ struct Gathering {
   StepIndex step = 0;
   std::vector<PackedRecord> parts;
   std::shared_ptr<Trial> trial;
+  std::vector<ShardId> shards;
   StepSum sum{{.most_bytes = kMostBytesOfARange}};
   std::vector<SummedPack> packs;  // With no sums.
   uint64_t part_bytes = 0;
@@ -81,8 +82,13 @@ Result<StepDraft> draft_gathered(Store& store, const std::shared_ptr<Gathering>&
   const Declaration& declaration = gathering->run->declaration;
   // Named by its bytes, so that attempts which fail leave only one.
   const auto put_values = [&](const Buffers& values) {
-    std::string name = name_by_contents(values, ".index");
-    return put_index(store, {declaration.id, gathering->step}, name, values).map([&] { return name; });
+    Result<std::string> written;
+    for (const ShardId shard : gathering->shards) {
+      std::string name = name_on_shard(name_by_contents(values, ".index"), shard);
+      written = put_index(store, {declaration.id, gathering->step}, name, values).map([&] { return name; });
+      if (written) break;
+    }
+    return written;
   };
   const auto draft_sum = [&] {
     return draft_whole_step(declaration, gathering->step, gathering->parts, gathering->sum, sum_packs,
@@ -112,11 +118,11 @@ Result<Buffers> finish_draft(Store& /*store*/, const std::shared_ptr<StepDraft>&
 
 }  // namespace
 
-Task<Result<StepDraft>> read_whole_step(Node& node, RunRef run, StepIndex step,
+Task<Result<StepDraft>> read_whole_step(Node& node, std::vector<ShardId> shards, RunRef run, StepIndex step,
                                         std::vector<PackedRecord> parts, std::shared_ptr<Trial> trial,
                                         Procession& procession) {
-  const auto gathering =
-      std::make_shared<Gathering>(Gathering{std::move(run), step, std::move(parts), std::move(trial)});
+  const auto gathering = std::make_shared<Gathering>(
+      Gathering{std::move(run), step, std::move(parts), std::move(trial), std::move(shards)});
   std::map<std::string, std::map<uint32_t, const PackEntry*>> by_file;
   for (const PackedRecord& part : gathering->parts) {
     by_file[part.file][part.entry.spread->position] = &part.entry;
@@ -161,7 +167,7 @@ uint64_t memory_to_draft(std::span<const PackedRecord> parts) {
   return bytes;
 }
 
-Task<Result<>> write_whole_step(Node& node, StepName step, StepDraft& draft) {
+Task<Result<>> write_whole_step(Node& node, ShardCalls& shards, StepName step, StepDraft& draft) {
   const Inbox<Result<>> written(node.loop);
   const WholeStep& whole = *draft.manifest.whole;
   node.in_store(written, Lane::kPublish, note_step_number, step.run, step.step, whole.number,
@@ -176,8 +182,13 @@ Task<Result<>> write_whole_step(Node& node, StepName step, StepDraft& draft) {
       fmt::format("{}{:016x}.index", prefix_of(node.self.incarnation), node.loop.random());
   const Result<Buffers> file = co_await node.in_store(Lane::kPublish, finish_draft, finishing, name);
   if (!file) co_return fail(file.error());
-  node.in_store(written, Lane::kPublish, put_index, step, name, *file);
-  for (int awaited = has_attributes ? 3 : 2; awaited > 0; --awaited) {
+  const ShardCalls::Write put = [step, file = *file](Store& store, const std::string& on_shard) {
+    return put_index(store, step, on_shard, file);
+  };
+  const Result<std::string> placed = co_await shards.write(name, put);
+  if (!placed) co_return fail(placed.error());
+  finishing->manifest.files[finishing->manifest.whole->index_file] = *placed;
+  for (int awaited = has_attributes ? 2 : 1; awaited > 0; --awaited) {
     const Result<> done = co_await written;
     if (!done) co_return done;
   }

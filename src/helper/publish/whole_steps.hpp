@@ -4,12 +4,14 @@
 #include "helper/node/node.hpp"
 #include "helper/publish/draft.hpp"
 #include "helper/publish/procession.hpp"
+#include "helper/publish/shard_calls.hpp"
 #include "helper/publish/trial.hpp"
 
 namespace tp {
 
 // Reads the sums of the packs that hold `parts`, side by side. Those are the parts that count, in slot order.
-Task<Result<StepDraft>> read_whole_step(Node& node, RunRef run, StepIndex step,
+// Files that it makes go to the first of `shards` that takes them.
+Task<Result<StepDraft>> read_whole_step(Node& node, std::vector<ShardId> shards, RunRef run, StepIndex step,
                                         std::vector<PackedRecord> parts, std::shared_ptr<Trial> trial,
                                         Procession& procession);
 // The most memory that drafting them all at once would take.
@@ -17,6 +19,6 @@ uint64_t memory_to_draft(std::span<const PackedRecord> parts);
 
 // Writes what must be durable before the manifest, and completes that: the index, the step's number and its
 // attributes. If it has any of the last, the step before must be published.
-Task<Result<>> write_whole_step(Node& node, StepName step, StepDraft& draft);
+Task<Result<>> write_whole_step(Node& node, ShardCalls& shards, StepName step, StepDraft& draft);
 
 }  // namespace tp

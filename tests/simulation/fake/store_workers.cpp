@@ -121,4 +121,8 @@ Result<> StoreWorkers::sync(const std::string& folder) {
   return call_once<void>([=, this] { return files_.sync(folder); });
 }
 
+Result<bool> StoreWorkers::confirm(const std::string& key) {
+  return call_once<bool>([=, this] { return files_.is_durable(key); });
+}
+
 }  // namespace tp::sim

@@ -26,6 +26,7 @@ class StoreWorkers final : public Workers, public Store {
   Result<std::vector<StoreEntry>> list(const std::string& folder) override;
   Result<> remove(const std::string& key) override;
   Result<> sync(const std::string& folder) override;
+  Result<bool> confirm(const std::string& key) override;
 
  private:
   struct Job {

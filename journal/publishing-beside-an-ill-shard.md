@@ -1,0 +1,44 @@
+# Publishing beside an ill shard
+
+## The problem
+
+An assembler listed a step's folder on every shard, read 256 KiB of each pack, and synced the folder on every shard. So any one shard held up every step of every run.
+[At the full load](where-the-time-goes.md), assemblers that logged a slow step had spent 1.7 to 7.7 s on reading indexes.
+
+It also trusted whatever a listing showed, although a pack has its name [before its writer's sync has succeeded](bugs/second-sync-was-trusted.md).
+
+## What it does now
+
+| Step | Requests |
+|---|---|
+| Holders answer a flush with their packs' names, sizes and indexes | None |
+| Each shard that those packs are on lists the step's folder | One for each such shard |
+| Again, if the step has then waited for over 0.5 s | One more for each |
+| The manifest | As before, in the catalog |
+| Tidying, for which nothing waits | One for each shard, and again after 30 s |
+
+A pack is taken only after its shard has shown it. If the shard fails or is late, the next flush names the pack as unfit, and its writer, which still has the records, packs them again.
+Only for blocks that no holder tells of does the assembler search. It asks all shards side by side and stops once it has every block. `status` and a writer's question about its earlier parts use the same search, which replaced three.
+
+A shard is late after 0.7 s, and four times the median of the others. Calls that are still awaited count, so nothing is packed again when all are slow. Each shard gets eight calls at once, so a silent one cannot take the 48 threads.
+
+## Options that lost
+
+| Considered | Why not |
+|---|---|
+| Ask each shard for its marker, and list nothing | It is one request too, but shows less. A pack that went aside while its run's folder was away, or that was deleted or cut short, would be named by a manifest, and the copies would go |
+| Take the packs at once, and drop those of a shard that turns out late | The statistics of a wide step are merged as they come, and cannot be taken out again |
+| The ledger's quorum syncs a pack's name before its copies go early | Each such pack would cost a round of votes, and the names would have to move with every handover and into every snapshot. The assembler would still need the pack's shard |
+| An empty mark beside such a pack | It was built first. It is as available as the pack, but a writer that is killed leaves none, and its packs would be copied at the worst moment |
+| Send the word to the ledger's members, with no sync | They drain in the same resize |
+
+So the word of a writer that has gone lies in the store itself, and `Store::confirm` reads it. A step needs that pack's shard anyway, so no other place could be more available.
+Safety does not rest on it: a pack that the store does not confirm is checked and written again.
+
+## What is left
+
+- A shard can still die between its last answer and the manifest. That is up to 0.5 s, and in a bucket the requests by which assemblers agree on the manifest's bytes. No order of requests closes the gap, since the two are different servers.
+- For a whole step the assembler still reads each pack's sum, and analyses read the packs. Both follow the shards' answers closely, but a shard that falls silent just then holds that step until the request times out.
+- After a drain or a kill, nobody tells of that helper's packs, so the step lists every shard. It waits only for those that it needs.
+
+`tests/publish/ill_shards_test.cpp` holds the count of requests and each rule.
