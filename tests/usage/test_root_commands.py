@@ -18,3 +18,12 @@ def test_helpers_can_use_what_root_writes_in_the_store(centre):  # noqa: F811
     assert "Deleted 1 steps" in centre.order("ann", "rm", "jet", "--before", 2).stdout
     centre.operate("down")
     as_root("revoke", "ann")
+
+
+def test_a_marker_that_root_has_made_does_not_make_the_store_root_s(centre):  # noqa: F811
+    centre.up("/mnt/home/store")
+    centre.machine.run("chown", "root:root", f"{centre.store}/.tidepool-store")
+    centre.machine.run(TIDEPOOL, "expire", "/mnt/home/pool", "--user", "ann", "--after", "90d", umask=0o022)
+    roots = centre.machine.run("find", centre.store, "-user", "root").stdout.split()
+    assert roots == [f"{centre.store}/.tidepool-store"]
+    centre.write("ann", "jet")

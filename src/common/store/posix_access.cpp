@@ -103,10 +103,9 @@ SystemResult<> give_usual_mode(const Descriptor& root, const std::string& folder
 AsStoreOwner::AsStoreOwner(const Descriptor& root, std::string folder) {
   struct stat marker {};
   if (::geteuid() != 0) return;
-  // A store that is being made is for whoever has its folder.
-  if (::fstatat(root.number(), kStoreMarker, &marker, 0) < 0 &&
-      (errno != ENOENT || ::fstat(root.number(), &marker) < 0))
-    return;
+  // A store that is being made, or whose marker root has made by hand, is for whoever has its folder.
+  if (::fstatat(root.number(), kStoreMarker, &marker, 0) < 0 && errno != ENOENT) return;
+  if (marker.st_uid == 0 && ::fstat(root.number(), &marker) < 0) return;
   if (marker.st_uid == 0) return;
   struct stat nearest {};
   while (!folder.empty() && ::fstatat(root.number(), folder.c_str(), &nearest, 0) < 0)
