@@ -7,6 +7,7 @@
 #include "common/format/step_index.hpp"
 #include "common/protocol/send.hpp"
 #include "common/store/lasting_attributes.hpp"
+#include "common/store/shard_table.hpp"
 #include "common/store/upkeep_files.hpp"
 #include "format/sample_part.hpp"
 #include "format/samples.hpp"
@@ -62,6 +63,8 @@ int main(int count, char** arguments) {
         wrap(FileKind::kAttributeValue, Attribute{.text = "b"})})
     write("whole_step", form++ + contents(envelope));
   write("envelope", encode_manifest(sample_manifest()).text());
+  write("shard_table",
+        serialize(ShardTable{"set", 2, "", {{"/a"}, {"/b", ShardState::kRetired, {0, 2}}, {"/c"}}}));
   write("upkeep", serialize(UpkeepNote{{"jet", "0"}, 9, {{4, {2, RunId{"jet.over4", "0"}}}}, true, 8, 3}));
   write("manifest", serialize(sample_manifest()));
   write("pack", contents(encode_pack(sample_records()).front()));

@@ -1,4 +1,4 @@
-tidepool_test(store tp_store)
+tidepool_test(store tp_store tp_shards)
 target_sources(store_test PRIVATE scripted_server.cpp)
 
 # The same contract again, with S3 among the kinds of store.

@@ -275,13 +275,12 @@ TEST(S3Faults, AShardThatIgnoresTheConditionIsNeverTrustedWithACreate) {
     if (key.find("list-type") != std::string::npos) return {200, "<ListBucketResult/>"};
     return objects.contains(key) ? HttpReply{200, objects[key]} : s3_error(404, "NoSuchKey");
   });
-  std::vector<Shard> shards;
-  for (const char* prefix : {"a/", "b/"}) {
+  const OpenShard open = [&](const std::string& prefix, ShardUse /*use*/) {
     S3Location location = location_of({careless.endpoint()});
     location.prefix = prefix;
-    shards.push_back({prefix, make_s3_store(location)});
-  }
-  const auto store = must(open_sharded_store(std::move(shards)));
+    return make_s3_store(location);
+  };
+  const auto store = make_sharded_store(must(ShardSet::open({{"a/", "b/"}}, open, false)));
   EXPECT_TRUE(fails_with(store->create("manifest", {}), Code::kInvalid, "If-None-Match"));
   for (const HttpRequest& request : careless.requests()) EXPECT_FALSE(request.has("manifest"));
 }

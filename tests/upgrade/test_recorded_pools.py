@@ -25,6 +25,8 @@ def cluster(archive, tmp_path, monkeypatch):
 
 def upgrade(cluster, helpers=SEEDS):
     """The steps of docs/upgrading.md."""
+    if str(cluster.store).startswith("shards://"):
+        cluster.run("upgrade")
     cluster.start(*helpers)
 
 
@@ -134,6 +136,7 @@ def test_its_users_keep_their_names_and_quotas(cluster):
 
 @pytest.mark.parametrize("archive", [archive for archive in ARCHIVES if "stopped" in archive])
 def test_its_runs_go_on_after_they_are_restored_in_place(cluster):
+    upgrade(cluster, [])
     results = tidepool.results(cluster.store)
     for name in *runs.UNFINISHED, *runs.FINISHED:
         done = cluster.run("restore", name, "--run", results[name].run)

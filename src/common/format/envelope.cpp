@@ -49,6 +49,7 @@ uint16_t newest_version(FileKind kind) {
     case FileKind::kRecord:
     case FileKind::kPackIndex:
     case FileKind::kManifest:
+    case FileKind::kShardMarker:
       return 2;
     default:
       return 1;

@@ -188,12 +188,14 @@ Result<std::string> absolute_store(const std::string& location, const fs::path& 
     for (const std::string_view shard : split_list(std::string_view(location).substr(scheme.size()), '|'))
       places.emplace_back(shard);
   }
-  for (std::string& place : places) {
+  for (std::string& item : places) {
+    const std::string role = !scheme.empty() && item.starts_with("catalog=") ? "catalog=" : "";
+    const std::string place = item.substr(role.size());
     if (place.starts_with('~'))
       return fail(Code::kInvalid,
                   "the store \"{}\" begins with ~, which differs between accounts: give its full path",
                   place);
-    if (place.find("://") == std::string::npos) place = resolve(place, base);
+    if (place.find("://") == std::string::npos) item = role + resolve(place, base);
   }
   return fmt::format("{}{}", scheme, fmt::join(places, "|"));
 }

@@ -78,16 +78,6 @@ tl::unexpected<Error> name_is_taken(const RunId& run) {
   return fail(Code::kNotFound, "another run has taken the name {}", to_string(run));
 }
 
-// Pointer 0 is placed by the hash of its key, so a renamed run has it on another shard.
-Result<Buffer> read_from_any_part(Store& store, const std::string& key) {
-  Result<Buffer> bytes = store.read_all(key);
-  if (store.parts().size() == 1) return bytes;
-  for (Store* part : store.parts()) {
-    if (is_not_found(bytes)) bytes = part->read_all(key);
-  }
-  return bytes;
-}
-
 // For the file NAME/RUN/declaration, once a read has found it absent. kCorrupt if it should be there.
 Result<Buffer> look_again_at_name(Store& store, const RunId& run, const Error& absence) {
   const RunId name = without_uid_in_name(run).by_name();
@@ -98,7 +88,7 @@ Result<Buffer> look_again_at_name(Store& store, const RunId& run, const Error& a
       has_entry(*entries, key) ? std::nullopt : run_by_its_files(store, name, *entries);
   if (!declared) return fail(declared.error());
   if (!*declared && !has_entry(*entries, key)) return fail(absence);
-  Result<Buffer> bytes = read_from_any_part(store, key);  // It may have been declared in between.
+  Result<Buffer> bytes = store.read_all(key);  // It may have been declared in between.
   return is_not_found(bytes) && *declared ? lost(key) : bytes;
 }
 
@@ -470,7 +460,7 @@ Result<bool> is_in_store(Store& store, const RunId& run) {
 }
 
 Result<bool> is_folder_store(Store& store) {
-  if (store.parts().size() > 1) return false;
+  if (store.shards().value_or(nullptr) != nullptr) return false;
   return store.root().map([](const StoreRoot* root) { return root != nullptr; });
 }
 

@@ -5,7 +5,7 @@
 #include "common/store/agreeing_store.hpp"
 #include "common/store/ballast.hpp"
 #include "common/store/identity.hpp"
-#include "common/store/keys.hpp"
+#include "common/store/open_shards.hpp"
 #include "common/store/posix_store.hpp"
 #include "common/store/s3_store.hpp"
 #include "common/store/sharded_store.hpp"
@@ -13,21 +13,25 @@
 namespace tp {
 namespace {
 
-constexpr std::string_view kShardsScheme = "shards://";
-constexpr size_t kMaxShards = 64;
-
+// A shard's marker tells it from another store, as the id does for a catalog.
 Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge age,
-                                           std::chrono::seconds throttling_limit) {
+                                           std::chrono::seconds throttling_limit, ShardUse use) {
   if (location.starts_with(kS3Scheme)) {
     return parse_s3_location(location, process_environment)
         .map([&](S3Location bucket) {
-          bucket.throttling_limit = throttling_limit;
           bucket.uses_witnesses = age == StoreAge::kMustExist;
+          if (use == ShardUse::kGlance) {
+            bucket.silence_limit =
+                std::min<std::chrono::milliseconds>(bucket.silence_limit, std::chrono::seconds(1));
+          } else {
+            bucket.throttling_limit = throttling_limit;
+          }
           return make_s3_store(std::move(bucket));
         })
         .map(make_agreeing_store)
         .map([&](std::unique_ptr<Store> bucket) {
-          return age == StoreAge::kMustExist ? keeping_identity(std::move(bucket)) : std::move(bucket);
+          const bool keeps_identity = age == StoreAge::kMustExist && use == ShardUse::kCatalog;
+          return keeps_identity ? keeping_identity(std::move(bucket)) : std::move(bucket);
         })
         .map(spending_ballast);
   }
@@ -39,32 +43,31 @@ Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge
   return open_posix_store(location, age).map(spending_ballast);
 }
 
-Result<std::unique_ptr<Store>> open_shards(std::string_view list, StoreAge age,
-                                           std::chrono::seconds throttling_limit) {
-  const std::vector<std::string_view> locations = split_list(list, '|');
-  if (locations.size() < 2 || locations.size() > kMaxShards) {
-    return fail(Code::kInvalid, "shards:// needs 2 to {} stores with '|' between them, but has {}",
-                kMaxShards, locations.size());
-  }
-  std::vector<Shard> shards;
-  for (const std::string_view location : locations) {
-    if (std::ranges::count(locations, location) > 1) {
-      return fail(Code::kInvalid, "shard '{}' is listed twice", location);
-    }
-    auto store = open_single(std::string(location), age, throttling_limit);
-    if (!store) return store;
-    shards.push_back({std::string(location), std::move(*store)});
-  }
-  return open_sharded_store(std::move(shards));
+}  // namespace
+
+Result<std::shared_ptr<ShardSet>> open_shard_set(const std::string& location, StoreAge age,
+                                                 std::chrono::seconds throttling_limit, ShardUse use) {
+  const OpenShard open = [=](const std::string& place, ShardUse wanted) {
+    return open_single(place, age, throttling_limit, wanted == ShardUse::kShard ? use : wanted);
+  };
+  return parse_shard_list(location).and_then(
+      [&](ShardList&& list) { return ShardSet::open(std::move(list), open, age == StoreAge::kMustExist); });
 }
 
-}  // namespace
+Result<std::unique_ptr<Store>> open_new_shard(const std::string& location) {
+  return open_single(location, StoreAge::kMayBeNew, {}, ShardUse::kShard);
+}
 
 Result<std::unique_ptr<Store>> open_store(const std::string& location, StoreAge age,
                                           std::chrono::seconds throttling_limit) {
-  if (location.starts_with(kShardsScheme))
-    return open_shards(std::string_view(location).substr(kShardsScheme.size()), age, throttling_limit);
-  auto store = open_single(location, age, throttling_limit);
+  if (location.starts_with(kShardsScheme)) {
+    const Result<std::shared_ptr<ShardSet>> set = open_shard_set(location, age, throttling_limit);
+    // A helper must not take blocks that it cannot store.
+    if (set && age == StoreAge::kMustExist && (*set)->view()->stage == ShardView::Stage::kEarlier)
+      return fail(ungathered_error());
+    return set.map(make_sharded_store);
+  }
+  auto store = open_single(location, age, throttling_limit, ShardUse::kCatalog);
   if (!store) return store;
   if (auto whole = check_not_a_shard(**store, location); !whole) return fail(whole.error());
   return store;

@@ -5,6 +5,7 @@
 #include "common/store/accounts.hpp"
 #include "common/store/marks.hpp"
 #include "common/store/results.hpp"
+#include "common/store/shards.hpp"
 #include "common/store/store_root.hpp"
 
 namespace tp {
@@ -17,34 +18,41 @@ struct FolderShard {
   std::string path;  // Of the simulation's folder.
   bool is_marked = false;
 };
-using FolderShards = std::vector<FolderShard>;
 
-Result<FolderShards> folder_shards(Store& store, const std::string& folder) {
-  FolderShards shards;
-  for (Store* part : store.parts()) {
-    const Result<StoreRoot*> root = part->root();
-    if (!root) return fail(root.error());
-    if (*root == nullptr) continue;
-    Result<Descriptor> opened = (*root)->open_to_write();
-    if (!opened) return fail(opened.error());
-    const std::string path = (*root)->path() / folder;
-    const SystemResult<bool> is_marked = is_marked_private(*opened, folder);
-    if (!is_marked)
-      return fail(Code::kUnavailable, "cannot tell whether {} is private: {}", path,
-                  is_marked.error().message());
-    shards.push_back({part, std::move(*opened), path, *is_marked});
-  }
-  return shards;
+// Calls `work` unless the store is a bucket.
+template <class Work>
+std::invoke_result_t<Work, FolderShard&> on_folder(Store& part, const std::string& name, const Work& work) {
+  const std::string folder = layout::name_folder(name);
+  const Result<StoreRoot*> root = part.root();
+  if (!root) return fail(root.error());
+  if (*root == nullptr) return {};
+  Result<Descriptor> opened = (*root)->open_to_write();
+  if (!opened) return fail(opened.error());
+  const std::string path = (*root)->path() / folder;
+  const SystemResult<bool> is_marked = is_marked_private(*opened, folder);
+  if (!is_marked)
+    return fail(Code::kUnavailable, "cannot tell whether {} is private: {}", path,
+                is_marked.error().message());
+  FolderShard shard{&part, std::move(*opened), path, *is_marked};
+  return work(shard);
 }
 
-Result<> set_private_marks(FolderShards& shards, const std::string& name, bool wanted) {
-  for (FolderShard& shard : shards) {
-    if (std::exchange(shard.is_marked, wanted) == wanted) continue;
-    Result<> done = wanted ? shard.store->put(private_mark(layout::name_folder(name)), {})
-                           : remove_mark(*shard.store, kPrivateMarks, name);
-    if (!done) return done;
+// One that fails does not keep the work from the others.
+Result<ShutOut> on_all_folders(Store& store, const std::string& name,
+                               const std::function<Result<ShutOut>(FolderShard&)>& work) {
+  Result<ShutOut> all = ShutOut();
+  for (Store* part : store.parts()) {
+    Result<ShutOut> done = on_folder(*part, name, work);
+    if (!done) all = done;
+    if (all) all->merge(*done);
   }
-  return {};
+  return all;
+}
+
+Result<> set_private_mark(FolderShard& shard, const std::string& name, bool wanted) {
+  if (std::exchange(shard.is_marked, wanted) == wanted) return {};
+  return wanted ? shard.store->put(private_mark(layout::name_folder(name)), {})
+                : remove_mark(*shard.store, kPrivateMarks, name);
 }
 
 Result<> admit_on(const FolderShard& shard, const std::string& folder, const Admitted& admitted,
@@ -70,7 +78,7 @@ bool has_its_readers(const std::string& folder, const FolderShard& shard) {
   return shard.is_marked && admits_anyone(shard.root, folder) && identity_of(shard.root, folder + "/.keep");
 }
 
-Result<ShutOut> admit_readers(const FolderShards& shards, const std::string& name, const std::string& owner,
+Result<ShutOut> admit_readers(const FolderShard& shard, const std::string& name, const std::string& owner,
                               const std::set<std::string>& readers) {
   Admitted admitted;
   ShutOut shut_out;
@@ -83,50 +91,59 @@ Result<ShutOut> admit_readers(const FolderShards& shards, const std::string& nam
   note("The owner", add_user_account(owner, admitted));
   for (const std::string& reader : readers) note("A reader", add_account(reader, admitted));
   // A new simulation need not wait for the accounts, but nobody may lose access because a look-up failed.
-  if (!known && std::ranges::any_of(shards, std::bind_front(has_its_readers, layout::name_folder(name))))
-    return fail(known.error());
-  for (const FolderShard& shard : shards) {
-    if (const Result<> done = admit_on(shard, layout::name_folder(name), admitted, shut_out); !done)
-      return fail(done.error());
-  }
-  return shut_out;
+  if (!known && has_its_readers(layout::name_folder(name), shard)) return fail(known.error());
+  return admit_on(shard, layout::name_folder(name), admitted, shut_out).map([&] { return shut_out; });
 }
 
-// The marks are those of a user who asked for the name too late, or had it before its folder was moved away.
-Result<ShutOut> make_common(FolderShards& shards, const std::string& name) {
-  const std::string folder = layout::name_folder(name);
-  if (const Result<> unmarked = set_private_marks(shards, name, false); !unmarked)
-    return fail(unmarked.error());
-  for (const FolderShard& shard : shards) {
-    if (!awaits_its_readers(shard.root, folder)) continue;
-    if (const SystemResult<> opened = give_usual_mode(shard.root, folder); !opened)
-      return fail(Code::kUnavailable, "cannot set who may read {}: {}", shard.path, opened.error().message());
+// Of calls that race, the last to set a list then finds that it was the newest, or sets it again.
+Result<ShutOut> make_private_on(Store& store, FolderShard& shard, const std::string& name,
+                                const std::string& owner) {
+  constexpr int kMostRounds = 100;
+  if (const Result<> marked = set_private_mark(shard, name, true); !marked) return fail(marked.error());
+  std::optional<std::set<std::string>> admitted;
+  Result<ShutOut> shut_out;
+  for (int round = 0; round < kMostRounds; ++round) {
+    const Result<std::set<std::string>> readers = named_readers(store, name, owner);
+    if (!readers) return fail(readers.error());
+    if (std::exchange(admitted, *readers) == *readers) return shut_out;
+    shut_out = admit_readers(shard, name, owner, *readers);
+    if (!shut_out) return shut_out;
   }
+  return fail(Code::kUnavailable, "the readers of '{}' keep changing", name);
+}
+
+// The mark is that of a user who asked for the name too late, or had it before its folder was moved away.
+Result<ShutOut> make_common(FolderShard& shard, const std::string& name) {
+  const std::string folder = layout::name_folder(name);
+  if (const Result<> unmarked = set_private_mark(shard, name, false); !unmarked)
+    return fail(unmarked.error());
+  if (!awaits_its_readers(shard.root, folder)) return ShutOut();
+  if (const SystemResult<> opened = give_usual_mode(shard.root, folder); !opened)
+    return fail(Code::kUnavailable, "cannot set who may read {}: {}", shard.path, opened.error().message());
   return ShutOut();
 }
 
 // Only the owner's file decides. Whoever wrote it may still be on the way to this point, or have died on it.
-Result<ShutOut> follow_owner(Store& store, const std::string& name, const std::string& owner) {
-  const std::string folder = layout::name_folder(name);
-  Result<FolderShards> shards = folder_shards(store, folder);
-  if (!shards) return fail(shards.error());
-  if (owner.empty()) return make_common(*shards, name);
-  return std::ranges::all_of(*shards, std::bind_front(has_its_readers, folder))
-             ? ShutOut()
-             : make_private(store, name, owner);
+Result<ShutOut> follow_owner(Store& store, FolderShard& shard, const std::string& name,
+                             const std::string& owner) {
+  if (owner.empty()) return make_common(shard, name);
+  return has_its_readers(layout::name_folder(name), shard) ? ShutOut()
+                                                           : make_private_on(store, shard, name, owner);
 }
 
 // What must hold before `user` may be written as the owner.
 Result<> prepare_claim(Store& store, const std::string& name, const std::string& user, Claimant claimant) {
-  Result<FolderShards> shards = folder_shards(store, layout::name_folder(name));
-  if (!shards) return fail(shards.error());
-  const bool is_reserved = claimant == Claimant::kWriter && is_name_of_windows(name);
-  if (!is_reserved && (user.empty() || std::ranges::all_of(*shards, &FolderShard::is_marked))) return {};
-  return has_file(store, layout::owner(name)).and_then([&](bool is_taken) -> Result<> {
-    if (is_taken) return {};
-    if (!is_reserved) return set_private_marks(*shards, name, true);
+  if (claimant == Claimant::kWriter && is_name_of_windows(name)) {
+    const Result<bool> is_taken = has_file(store, layout::owner(name));
+    if (is_taken != false) return is_taken.map([](bool /*it_is*/) {});
     return fail(Code::kInvalid, "a name that ends as '{}' does is kept for the pool's statistics over steps",
                 name);
+  }
+  return on_folder(*store.parts().front(), name, [&](FolderShard& catalog) -> Result<> {
+    if (user.empty() || catalog.is_marked) return {};
+    return has_file(store, layout::owner(name)).and_then([&](bool is_taken) {
+      return is_taken ? Result<>() : set_private_mark(catalog, name, true);
+    });
   });
 }
 
@@ -144,8 +161,23 @@ Result<Ownership> take_name(Store& store, const std::string& name, const std::st
     return first_of(store, layout::owner(name), FileKind::kOwner, user);
   });
   if (!owner) return fail(owner.error());
-  return follow_owner(store, name, *owner).map([&](ShutOut&& shut_out) {
+  const auto follow = [&](FolderShard& catalog) { return follow_owner(store, catalog, name, *owner); };
+  return on_folder(*store.parts().front(), name, follow).map([&](ShutOut&& shut_out) {
     return Ownership{*owner, std::move(shut_out)};
+  });
+}
+
+// The name may have had another owner, so the list is set anew for each run. If the owner's file is away with
+// its folder, a new folder admits nobody.
+Result<> follow_owner_on_shard(Store& catalog, Store& shard, const std::string& key) {
+  const std::optional<std::string> name = layout::unescape(top_folder(key));
+  if (!name) return {};
+  return on_folder(shard, *name, [&](FolderShard& folder) -> Result<> {
+    if (identity_of(folder.root, folder_of(folder_of(key)))) return {};
+    const Result<std::string> owner = read_owner(catalog, *name);
+    if (!owner) return is_damage(owner.error()) ? set_private_mark(folder, *name, true) : fail(owner.error());
+    return (owner->empty() ? make_common(folder, *name) : make_private_on(catalog, folder, *name, *owner))
+        .map([](const ShutOut& /*told_by_the_catalog*/) {});
   });
 }
 
@@ -160,7 +192,8 @@ Result<ShutOut> mend_access(Store& store) {
     if (name.empty() || !folder.is_folder) continue;
     const Result<std::string> owner = read_owner(store, name);
     if (!owner && (owner.error().code == Code::kNotFound || owner.error().code == Code::kCorrupt)) continue;
-    Result<ShutOut> mended = owner ? follow_owner(store, name, *owner) : fail(owner.error());
+    const auto follow = [&](FolderShard& shard) { return follow_owner(store, shard, name, *owner); };
+    Result<ShutOut> mended = owner ? on_all_folders(store, name, follow) : fail(owner.error());
     if (!mended) all = mended;
     if (all) all->merge(*mended);
   }
@@ -191,22 +224,11 @@ Result<std::set<std::string>> named_readers(Store& store, const std::string& nam
   return readers;
 }
 
-// Of calls that race, the last to set a list then finds that it was the newest, or sets it again.
 Result<ShutOut> make_private(Store& store, const std::string& name, const std::string& owner) {
-  constexpr int kMostRounds = 100;
-  Result<FolderShards> shards = folder_shards(store, layout::name_folder(name));
-  if (!shards) return fail(shards.error());
-  if (const Result<> marked = set_private_marks(*shards, name, true); !marked) return fail(marked.error());
-  std::optional<std::set<std::string>> admitted;
-  Result<ShutOut> shut_out;
-  for (int round = 0; round < kMostRounds; ++round) {
-    const Result<std::set<std::string>> readers = named_readers(store, name, owner);
-    if (!readers) return fail(readers.error());
-    if (std::exchange(admitted, *readers) == *readers) return shut_out;
-    shut_out = admit_readers(*shards, name, owner, *readers);
-    if (!shut_out) return shut_out;
-  }
-  return fail(Code::kUnavailable, "the readers of '{}' keep changing", name);
+  return read_shards(store).and_then([&](const auto& /*with_any_added*/) {
+    return on_all_folders(store, name,
+                          [&](FolderShard& shard) { return make_private_on(store, shard, name, owner); });
+  });
 }
 
 }  // namespace tp

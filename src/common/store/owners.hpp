@@ -22,9 +22,13 @@ struct Ownership {
 enum class Claimant : uint8_t { kWriter, kWindows };
 
 // Gives the name to `user`, unless it has an owner. Then it is private if that is a user, and a new one is so
-// from before its folder exists. kInvalid if a writer asks for a free name of windows.
+// from before its folder exists. kInvalid if a writer asks for a free name of windows. It asks only the
+// catalog.
 Result<Ownership> take_name(Store& store, const std::string& name, const std::string& user,
                             Claimant claimant = Claimant::kWindows);
+
+// Before a step's file is written to a shard. It asks the catalog only if that is the run's first file there.
+Result<> follow_owner_on_shard(Store& catalog, Store& shard, const std::string& key);
 
 // Makes every user's simulation private that is not. One that fails does not leave the others open.
 Result<ShutOut> mend_access(Store& store);
@@ -37,7 +41,8 @@ std::string source_of_windows(const std::string& name);
 // All that are named for it.
 Result<std::set<std::string>> named_readers(Store& store, const std::string& name, const std::string& owner);
 
-// Admits just its owner and its named readers to the simulation's folder, on every shard.
+// Admits just its owner and its named readers to the simulation's folder, on every shard. If one is away, it
+// fails once it has done the others.
 Result<ShutOut> make_private(Store& store, const std::string& name, const std::string& owner);
 
 }  // namespace tp

@@ -26,6 +26,7 @@ struct ShardInfo {
   ShardId id = 0;
   ShardState state = ShardState::kActive;
   bool has_catalog = false;  // Packs that fill or delay it hold up every run.
+  bool is_silent = false;    // This process's last call to it was slow to fail, not long ago.
 };
 
 struct ShardProbe {
@@ -65,7 +66,8 @@ Result<ShardId> shard_of(Store& store, const std::string& key);
 // kNotFound only if it is forgotten. One probe serves all the writes that ended before it began. For a table
 // of one it takes no request, since that store's next write proves as much.
 Result<ShardProbe> probe_shard(Store& store, ShardId shard);
-// As Store's list and sync, of what one shard has. A retired or forgotten one has nothing.
+// As Store's list and sync, of what one shard has. For a step's folder, one that is retired or forgotten
+// stands for its successor.
 Result<std::vector<StoreEntry>> list_on_shard(Store& store, ShardId shard, const std::string& folder);
 Result<> sync_on_shard(Store& store, ShardId shard, const std::string& folder);
 

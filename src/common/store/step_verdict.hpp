@@ -16,7 +16,8 @@ struct StepVerdict {
   };
   Kind kind = Kind::kAbsent;
   std::string damage;
-  std::vector<std::string> garbage;  // The files in its folder that nothing needs.
+  std::vector<std::string>
+      garbage;  // The files in its folder that nothing needs, on the shards that were asked.
 
   [[nodiscard]] bool lets_copies_go() const { return kind == Kind::kWhole || kind == Kind::kDeleted; }
 };

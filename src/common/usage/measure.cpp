@@ -1,8 +1,12 @@
 #include "common/usage/measure.hpp"
 
+#include <mutex>
+
 #include "common/format/layout.hpp"
+#include "common/store/keys.hpp"
 #include "common/store/results.hpp"
 #include "common/store/run_files.hpp"
+#include "common/store/step_listing.hpp"
 
 namespace tp {
 namespace {
@@ -79,13 +83,18 @@ Result<> list_steps_of(Store& store, RunUsage& run, std::vector<StepIndex> steps
                      --how.most_step_listings;
                      return false;
                    }) > 0;
+  std::mutex mutex;
   Result<> listed = store.overlap(steps.size(), [&](size_t item) {
-    return store.list(layout::step_folder(run.id, steps[item])).map(bytes_listed).map([&](uint64_t bytes) {
-      StepUsage& step = run.steps.at(steps[item]);
-      step.is_confirmed = std::exchange(step.bytes, bytes) == bytes;
-      if (!step.is_confirmed) step.since = how.now;
-      step.is_settled = how.now - step.since >= kSettlingTime;
-    });
+    return list_answering(store, layout::step_folder(run.id, steps[item]))
+        .map([&](const PartialListing& files) {
+          StepUsage& step = run.steps.at(steps[item]);
+          const uint64_t bytes = std::max(bytes_listed(files.entries), files.away ? step.bytes : 0);
+          step.is_confirmed = std::exchange(step.bytes, bytes) == bytes;
+          if (!step.is_confirmed || files.away) step.since = how.now;
+          step.is_settled = how.now - step.since >= kSettlingTime;
+          const std::scoped_lock lock(mutex);
+          if (files.away) run.shard_away = files.away->message;
+        });
   });
   for (const StepIndex step : steps) run.untallied += run.steps.at(step).is_settled ? 1 : 0;
   return listed;
@@ -105,18 +114,37 @@ Result<uint64_t> bytes_of_receipts(Store& store, const RunId& run, Listings& fol
   return bytes;
 }
 
-// Folders come in order of name, so a step's is listed after its manifest was seen.
+// A catalog's listing of the run does not show whether shards have any. One that is away may have any that is
+// known.
+Result<std::vector<StoreEntry>> list_step_folders(Store& store, RunUsage& run,
+                                                  const std::vector<StoreEntry>& entries,
+                                                  const std::map<StepIndex, StepUsage>& known) {
+  if (store.shards() == nullptr && std::ranges::count(entries, "steps", &StoreEntry::name) == 0) return {};
+  return list_answering(store, layout::steps_folder(run.id)).map([&](PartialListing&& folders) {
+    if (!folders.away) return std::move(folders.entries);
+    run.shard_away = folders.away->message;
+    for (const auto& [index, step] : known)
+      folders.entries.push_back({fmt::format("{:012}", index), 0, true});
+    tidy_listing(folders.entries);
+    return std::move(folders.entries);
+  });
+}
+
+// A step's folder is listed after its manifest was seen.
 Result<> measure_run(Store& store, RunUsage& run, const std::vector<StoreEntry>& entries,
                      const std::map<StepIndex, StepUsage>& known, Measuring& how) {
   Listings folders;
   run.bytes = bytes_listed(entries);
   for (const StoreEntry& entry : entries) {
-    if (!entry.is_folder || layout::uid_in(entry.name)) continue;
     const std::string key = layout::run_folder(run.id) + '/' + entry.name;
+    if (!entry.is_folder || layout::uid_in(entry.name) || key == layout::steps_folder(run.id)) continue;
     Result<std::vector<StoreEntry>> inside = store.list(key);
     if (!inside) return fail(inside.error());
     run.bytes += bytes_listed(folders[key] = std::move(*inside));
   }
+  Result<std::vector<StoreEntry>> steps = list_step_folders(store, run, entries, known);
+  if (!steps) return fail(steps.error());
+  run.bytes += bytes_listed(folders[layout::steps_folder(run.id)] = std::move(*steps));
   const Result<uint64_t> receipts = bytes_of_receipts(store, run.id, folders);
   if (!receipts) return fail(receipts.error());
   run.bytes += *receipts;
@@ -178,7 +206,9 @@ Result<std::shared_ptr<const RunUsage>> usage_of(Store& store, const RunId& id,
       !done)
     return fail(done.error());
   run.bytes += name_bytes;
-  run.since = run.bytes == before->bytes && outline == before->outline ? before->since : how.now;
+  run.since = run.bytes == before->bytes && outline == before->outline && run.shard_away.empty()
+                  ? before->since
+                  : how.now;
   run.is_quiet = !run.is_partial && how.now - run.since >= kSettlingTime;
   const bool is_long_and_quiet = run.is_quiet && run.steps.size() >= kStepsWorthATally;
   const bool is_due = !run.is_partial && run.untallied >= (is_long_and_quiet ? 1 : kStepsWorthATally);

@@ -50,6 +50,7 @@ struct RunUsage {
   uint64_t outline = 0;                  // A hash of its folder's listing, which every deletion changes.
   std::map<StepIndex, StepUsage> steps;  // Left to the tally once the run is quiet.
   size_t untallied = 0;                  // Steps that have settled or gone since the tally was written.
+  std::string shard_away;                // If one did not answer, why. The bytes may then be too few.
 };
 // By the run's name. If several have had it, all but one also have their uid in it.
 using SimulationUsage = std::map<std::string, std::shared_ptr<const RunUsage>>;

@@ -30,6 +30,7 @@ Result<StoreUsage> measure_store(Store& store, const StoreUsage& before, Instant
     if (!quota) usage.errors.push_back(quota.error().message);
     if (quota && *quota) usage.users[user].quota_bytes = (*quota)->store_bytes;
   }
+  std::string shard_away;
   for (const std::string& name : *names) {
     Measuring how{.now = now, .most_step_listings = stop.stop_possible() ? kListingsInATurn : SIZE_MAX};
     if (before.simulations.contains(name)) how.before = before.simulations.at(name);
@@ -47,8 +48,10 @@ Result<StoreUsage> measure_store(Store& store, const StoreUsage& before, Instant
       user.stored_bytes += run->bytes;
       user.remains_bytes += run->remains_bytes;
       user.runs += run->is_deleted ? 0 : 1;
+      if (!run->shard_away.empty()) shard_away = run->shard_away;
     }
   }
+  if (!shard_away.empty()) usage.errors.push_back("the figures may be too low: " + shard_away);
   return usage;
 }
 

@@ -19,6 +19,7 @@ target_link_libraries(tidepool PRIVATE tp_cli
   tp_export
   tp_local
   tp_restore
+  tp_shards
   tp_daemon
   tp_verify
   tp_dashboard

@@ -14,11 +14,12 @@ namespace fs = std::filesystem;
 struct Options {
   std::string dir;
   PoolFile pool;
+  std::string catalog;
   bool offline = false;
 };
 
 // Settles paths and defaults, and checks what can be checked without a network.
-Result<PoolFile> complete(PoolFile pool) {
+Result<PoolFile> complete(PoolFile pool, const std::string& catalog) {
   for (const Address& seed : pool.seeds) {
     if (const Result<> valid = check_address(seed); !valid) return fail(valid.error());
   }
@@ -29,7 +30,7 @@ Result<PoolFile> complete(PoolFile pool) {
       return fail(Code::kInvalid, "\"{}\" is not an etcd URL such as https://host:2379", url);
   }
   if (pool.store.empty()) return fail(Code::kInvalid, "--store is empty");
-  const Result<std::string> location = absolute_store(pool.store, fs::current_path());
+  const Result<std::string> location = store_with_catalog(pool.store, catalog);
   if (!location) return fail(location.error());
   pool.store = *location;
   for (std::string* file :
@@ -46,7 +47,7 @@ Result<> run(const Options& options) {
   const fs::path file = fs::path(options.dir) / "pool.toml";
   if (fs::exists(file))
     return fail(Code::kConflict, "{} exists; a new key would lock out its helpers and users", file.string());
-  const Result<PoolFile> pool = complete(options.pool);
+  const Result<PoolFile> pool = complete(options.pool, options.catalog);
   if (!pool) return fail(pool.error());
   if (!options.offline) {
     if (Result<> usable =
@@ -78,6 +79,7 @@ Action define(CLI::App& app) {
   app.add_option("DIR", options->dir, "The folder to write pool.toml in")->required();
   app.add_option("--etcd", pool.etcd_endpoints, "The members' client URLs")->required()->delimiter(',');
   app.add_option("--store", pool.store, "A folder that all helpers share, or an s3:// location")->required();
+  app.add_option("--catalog", options->catalog, kCatalogHelp);
   app.add_option("--seeds", pool.seeds, "host:port of helpers that will stay: 16 or more, or all")
       ->required()
       ->delimiter(',');

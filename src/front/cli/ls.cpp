@@ -13,6 +13,7 @@ using Row = std::array<std::string, 7>;
 struct Listing {
   Json json = Json::array();
   std::vector<Row> rows{{"SIMULATION", "RUN", "STATE", "STEPS", "USER", "STORED", "FIELDS"}};
+  std::string shard_away;
 };
 
 Result<> list_simulation(const Reader& reader, const std::string& name, Listing& listing) {
@@ -23,6 +24,8 @@ Result<> list_simulation(const Reader& reader, const std::string& name, Listing&
   for (const Run& run : *runs) {
     const std::string user = shown_user(run.info().owner);
     const uint64_t bytes = usage->contains(run.id().run) ? usage->at(run.id().run)->bytes : 0;
+    if (usage->contains(run.id().run) && !usage->at(run.id().run)->shard_away.empty())
+      listing.shard_away = usage->at(run.id().run)->shard_away;
     const Result<RunState> state = run.state();
     if (!state) return fail(state.error());
     const Result<std::vector<int64_t>> steps = run.steps();
@@ -70,6 +73,8 @@ Result<> list(const RunOptions& options, bool as_json) {
     print_table(listing.rows);
   }
   note_private(hidden);
+  if (!listing.shard_away.empty())
+    fmt::print(stderr, "The stored bytes may be too few: {}\n", listing.shard_away);
   if (!errors.empty()) return fail(Code::kUnavailable, "{}", fmt::join(errors, "\n"));
   return {};
 }

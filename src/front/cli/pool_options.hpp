@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "common/pool/pool_file.hpp"
 #include "common/protocol/failures.hpp"
 #include "operator/local/local_pool.hpp"
 
@@ -12,6 +13,17 @@ namespace tp::cli {
 
 inline void add_pool_argument(CLI::App& app, std::string& path) {
   app.add_option("DIR", path, "The pool's folder, or its pool file")->required();
+}
+
+constexpr const char* kCatalogHelp = "Where a sharded store's small files go [the first shard]";
+
+// The full location of a new pool's store.
+inline Result<std::string> store_with_catalog(const std::string& store, const std::string& catalog) {
+  if (catalog.empty()) return absolute_store(store, std::filesystem::current_path());
+  if (!store.starts_with("shards://") || catalog.find('|') != std::string::npos)
+    return fail(Code::kInvalid,
+                "--catalog names one folder or bucket, for a --store of the form 'shards://FIRST|SECOND...'");
+  return absolute_store(store + "|catalog=" + catalog, std::filesystem::current_path());
 }
 
 constexpr const char* kFailuresHelp = "Helpers or domains that may fail at once; 2 takes five domains";

@@ -13,11 +13,12 @@ struct Options {
   HelperTuning tuning;
   scaling::Limits limits;
   local::UpOptions up;
+  std::string catalog;
 };
 
 Result<> run(const Options& options) {
   local::UpOptions up = options.up;
-  const Result<std::string> store = absolute_store(up.store, std::filesystem::current_path());
+  const Result<std::string> store = store_with_catalog(up.store, options.catalog);
   if (!store) return fail(store.error());
   up.store = *store;
   if (options.limits.most > 0) up.limits = options.limits;
@@ -45,6 +46,7 @@ Action define(CLI::App& app) {
   app.add_option("--etcd-members", options->up.etcd_members, "Of a new pool [1]")
       ->check(CLI::IsMember({1, 3, 5}));
   app.add_option("--store", options->up.store, "Of a new pool: a folder or an s3:// location [DIR/store]");
+  app.add_option("--catalog", options->catalog, kCatalogHelp);
   options->tuning.add_to(app);
   app.get_option("--plugin-dir")->check(CLI::ExistingDirectory);
   return [options] { return run(*options); };

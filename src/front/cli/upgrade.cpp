@@ -5,6 +5,7 @@
 #include "front/cli/results_options.hpp"
 #include "helper/upgrade/earlier_runs.hpp"
 #include "operator/admin/services.hpp"
+#include "operator/local/gathering.hpp"
 #include "operator/local/local_pool.hpp"
 
 namespace tp::cli::upgrade_command {
@@ -27,7 +28,8 @@ Result<> mark_runs(Store& store, const PoolName& pool) {
 Result<> upgrade_pool(const std::string& path) {
   const Result<PoolFile> pool = read_operator_file(path);
   if (!pool) return fail(pool.error());
-  return open_store(pool->store, StoreAge::kMustExist, std::chrono::minutes(2))
+  return local::gather_store(path, *pool, show_progress)
+      .and_then([&] { return open_store(pool->store, StoreAge::kMustExist, std::chrono::minutes(2)); })
       .and_then([&](const std::unique_ptr<Store>& store) {
         return mark_runs(*store, local::name_of_pool(*pool, path));
       })

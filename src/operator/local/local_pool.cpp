@@ -14,6 +14,7 @@
 #include "operator/admin/seeds.hpp"
 #include "operator/admin/services.hpp"
 #include "operator/local/certificates.hpp"
+#include "operator/local/gathering.hpp"
 #include "operator/local/hand_back.hpp"
 #include "operator/local/local_autoscaler.hpp"
 #include "operator/local/local_etcd.hpp"
@@ -95,7 +96,7 @@ Result<> create(PoolFolder& folder, const UpOptions& options) {
 }
 
 // Makes the folder's settings and pool file agree with `options`, or refuses.
-Result<> configure(PoolFolder& folder, const UpOptions& options) {
+Result<> configure(PoolFolder& folder, const UpOptions& options, const Progress& progress) {
   const bool used = fs::exists(folder.pool_file());
   if (Result<> loaded = folder.load_settings(); !loaded && (used || loaded.error().code != Code::kNotFound))
     return loaded;
@@ -114,6 +115,7 @@ Result<> configure(PoolFolder& folder, const UpOptions& options) {
   if (!options.store.empty() &&
       fs::weakly_canonical(options.store + "/.") != fs::weakly_canonical(pool->store + "/."))
     return fail(Code::kConflict, "this pool's store is {}, and cannot be changed", pool->store);
+  if (Result<> gathered = gather_if_needed(folder.root(), *pool, progress); !gathered) return gathered;
   // Any trouble with the store shows in the check.
   if (used && put_marker_back(*pool, false).value_or(false))
     fmt::print(stderr, "The store had lost its marker, and has it again.\n");
@@ -278,7 +280,7 @@ Result<int> up(const fs::path& dir, const UpOptions& options, const Waiting& wai
   fs::create_directories(folder.root(), error);
   if (error) return fail(Code::kInvalid, "cannot make {}: {}", folder.root().string(), error.message());
   const auto command = [&]() -> Result<> {
-    if (Result<> configured = configure(folder, options); !configured) return configured;
+    if (Result<> configured = configure(folder, options, waiting.progress); !configured) return configured;
     const std::set<fs::path> before = running_in(folder);
     const int helpers = options.helpers.value_or(
         std::max(starting_size(folder.settings, !before.empty()), least_size(failures)));

@@ -2,6 +2,7 @@
 
 #include "helper/setup/helper_folder.hpp"
 #include "operator/admin/services.hpp"
+#include "operator/local/gathering.hpp"
 #include "operator/local/local_pool.hpp"
 
 namespace tp::local {
@@ -49,13 +50,18 @@ Result<> migrate_pool(const fs::path& pool, std::vector<fs::path> folders, const
                       const Progress& progress) {
   return request_for(pool, std::move(folders)).and_then([&](migrate::Request request) {
     request.assured = {assured.without_missing, assured.vouches || request.assured.vouches};
-    return carry_out_migration(request, progress);
+    return gather_if_needed(pool, request.pool, progress).and_then([&] {
+      return carry_out_migration(request, progress);
+    });
   });
 }
 
 // Whatever keeps it from looking is for the helpers to report.
 Result<> migrate_if_needed(const PoolFolder& folder, const Progress& progress) {
   const Result<migrate::Request> request = request_for(folder.root(), {});
+  if (Result<> gathered = request ? gather_if_needed(folder.root(), request->pool, progress) : Result<>();
+      !gathered)
+    return gathered;
   if (!request || !migrate::is_needed(*request).value_or(false)) return {};
   progress("migrating what an earlier release has left");
   return carry_out_migration(*request, progress);

@@ -3,6 +3,7 @@
 #include "common/format/layout.hpp"
 #include "common/store/claims.hpp"
 #include "common/store/manifest_marks.hpp"
+#include "common/store/step_listing.hpp"
 #include "common/store/step_numbers.hpp"
 
 namespace tp {
@@ -23,9 +24,11 @@ Result<StepIndex> least_published(Store& store, const RunId& run) {
 }
 
 Result<bool> lacks_files(Store& store, const RunId& run, const Manifest& manifest) {
-  return store.list(layout::step_folder(run, manifest.step)).map([&](const std::vector<StoreEntry>& files) {
-    return !has_all_files(manifest, files);
-  });
+  return list_beside(store, layout::step_folder(run, manifest.step), manifest.files)
+      .and_then([&](const PartialListing& files) -> Result<bool> {
+        if (files.away) return fail(*files.away);
+        return !has_all_files(manifest, files.entries);
+      });
 }
 
 // The oldest step from `from` on whose deletion has not begun, or else the count of those that are published.

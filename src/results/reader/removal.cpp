@@ -1,11 +1,14 @@
 #include "results/reader/removal.hpp"
 
+#include <mutex>
+
 #include "common/format/layout.hpp"
 #include "common/store/ballast.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/lasting_attributes.hpp"
 #include "common/store/manifest_marks.hpp"
 #include "common/store/step_digests.hpp"
+#include "common/store/step_listing.hpp"
 #include "common/store/upkeep_files.hpp"
 #include "common/store/window_receipts.hpp"
 #include "results/reader/published.hpp"
@@ -16,10 +19,28 @@ namespace {
 // A whole step's index has its digests, so it stays until those are kept.
 enum class Indexes : uint8_t { kGo, kStay };
 
+// Empty. Deleted steps may still have files on a shard that was away.
+std::string unswept_mark(const Run& run) { return layout::run_folder(run.id()) + "/unswept"; }
+
+Result<std::vector<StoreEntry>> list_in_reach(Store& store, const std::string& folder, Removed& removed) {
+  return list_answering(store, folder).map([&](PartialListing&& listing) {
+    if (listing.away) removed.away = listing.away;
+    return std::move(listing.entries);
+  });
+}
+
+// Whether a step's digests may have failed for the shard that has its index. If it was the catalog, the next
+// call fails too.
+bool may_be_for_a_shard(Store& store, const Error& error) {
+  return (error.code == Code::kUnavailable || error.code == Code::kTimeout) &&
+         store.shards().value_or(nullptr) != nullptr;
+}
+
 Result<> remove_files(Store& store, const RunId& run, StepIndex step, Removed& removed,
                       Indexes indexes = Indexes::kGo) {
-  const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(run, step));
+  const Result<std::vector<StoreEntry>> files = list_in_reach(store, layout::step_folder(run, step), removed);
   if (!files) return fail(files.error());
+  if (removed.undigested.contains(step)) indexes = Indexes::kStay;
   for (const StoreEntry& file : *files) {
     if (file.is_folder || (indexes == Indexes::kStay && file.is_file_ending(".index"))) continue;
     if (Result<> done = store.remove(layout::step_file(run, step, file.name)); !done) return done;
@@ -31,7 +52,8 @@ Result<> remove_files(Store& store, const RunId& run, StepIndex step, Removed& r
 // The oldest step's first.
 Result<> remove_files(const Run& run, const StepRange& steps, Removed& removed,
                       Indexes indexes = Indexes::kGo) {
-  const Result<std::vector<StoreEntry>> folders = run.store().list(layout::steps_folder(run.id()));
+  const Result<std::vector<StoreEntry>> folders =
+      list_in_reach(run.store(), layout::steps_folder(run.id()), removed);
   if (!folders) return fail(folders.error());
   for (const StoreEntry& folder : *folders) {
     const std::optional<StepIndex> step = layout::number_in(folder.name);
@@ -108,9 +130,15 @@ Result<> write_tombstones(const Run& run, std::span<const StepRange> steps, cons
   Store& store = run.store();
   std::vector<StepIndex> there = each_step_in(steps);
   std::erase_if(there, [&](StepIndex step) { return has_tombstone(sizes, step); });
+  std::mutex mutex;
   const auto keep_digests = [&](size_t at) {
-    return resends == Resends::kAreAnswered ? keep_step_digests(store, run.declaration(), there[at])
-                                            : Result<>();
+    Result<> saved = resends == Resends::kAreAnswered ? keep_step_digests(store, run.declaration(), there[at])
+                                                      : Result<>();
+    if (saved || !may_be_for_a_shard(store, saved.error())) return saved;
+    const std::scoped_lock lock(mutex);
+    removed.away = saved.error();
+    removed.undigested.insert(there[at]);
+    return Result<>();
   };
   const Result<> kept = store.overlap(there.size(), keep_digests);
   if (!kept && kept.error().code != Code::kNoSpace) return kept;
@@ -124,6 +152,7 @@ Result<> write_tombstones(const Run& run, std::span<const StepRange> steps, cons
       removed.unrecorded = done.error();
       return {};
     }
+    if (removed.undigested.contains(there[at])) continue;
     if (done) done = store.put(layout::manifest(run.id(), there[at]), {});
     if (done) done = store.remove(manifest_mark(run.id(), there[at]));
   }
@@ -245,23 +274,7 @@ Result<Removed> with_attributes_pruned(const Run& run, std::span<const StepRange
   });
 }
 
-}  // namespace
-
-Result<Removed> remove_steps(const Run& run, int64_t before, StepIndex published) {
-  const Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
-  if (!listed) return fail(listed.error());
-  const Result<StepIndex> unneeded = first_unneeded(run.store(), run.declaration());
-  if (!unneeded) return fail(unneeded.error());
-  const Result<StepIndex> kept = run.numbering().index_from(before);
-  if (!kept) return fail(kept.error());
-  const StepRange steps{*unneeded, std::min<StepIndex>({*kept, listed->size(), published})};
-  Removed removed{.kept_first = steps.to > 0 && steps.from > 0};
-  return remove(run, *listed, steps, removed, Resends::kAreAnswered).and_then([&] {
-    return with_attributes_pruned(run, {&steps, 1}, removed);
-  });
-}
-
-Result<Removed> remove_published(const Run& run, std::span<const StepRange> steps, bool are_oldest) {
+Result<Removed> remove_ranges(const Run& run, std::span<const StepRange> steps, bool are_oldest) {
   Removed removed;
   const std::vector<StepIndex> each = each_step_in(steps);
   if (each.empty()) return removed;
@@ -280,6 +293,53 @@ Result<Removed> remove_published(const Run& run, std::span<const StepRange> step
     if (done && !removed.unrecorded) done = remove_files(run.store(), run.id(), step, removed);
   }
   return done.and_then([&] { return with_attributes_pruned(run, steps, removed); });
+}
+
+// If the store has no room for the mark, `rm` still finds those files.
+Removed with_unswept_marked(const Run& run, Removed removed) {
+  if (removed.away) std::ignore = run.store().put(unswept_mark(run), {});
+  return removed;
+}
+
+// Finishes the deletions that a shard has missed, once all answer.
+Result<> sweep(const Run& run) {
+  Store& store = run.store();
+  const Result<bool> is_due =
+      store.shards().value_or(nullptr) != nullptr ? has_file(store, unswept_mark(run)) : false;
+  if (is_due != true) return is_due.map([](bool /*no*/) {});
+  const Result<PartialListing> folders = list_answering(store, layout::steps_folder(run.id()));
+  if (!folders || folders->away) return folders.map([](const PartialListing& /*lacks_some*/) {});
+  const Result<Marks> marks = read_marks(store, run.id());
+  if (!marks) return fail(marks.error());
+  std::vector<StepRange> left;
+  for (const StoreEntry& folder : folders->entries) {
+    const std::optional<StepIndex> step = layout::number_in(folder.name);
+    if (step && marks->cover(*step)) left.push_back({*step, *step + 1});
+  }
+  return remove_ranges(run, left, false).and_then([&](const Removed& removed) {
+    return removed.away || removed.unrecorded ? Result<>() : store.remove(unswept_mark(run));
+  });
+}
+
+}  // namespace
+
+Result<Removed> remove_steps(const Run& run, int64_t before, StepIndex published) {
+  const Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
+  if (!listed) return fail(listed.error());
+  const Result<StepIndex> unneeded = first_unneeded(run.store(), run.declaration());
+  if (!unneeded) return fail(unneeded.error());
+  const Result<StepIndex> kept = run.numbering().index_from(before);
+  if (!kept) return fail(kept.error());
+  const StepRange steps{*unneeded, std::min<StepIndex>({*kept, listed->size(), published})};
+  Removed removed{.kept_first = steps.to > 0 && steps.from > 0};
+  return remove(run, *listed, steps, removed, Resends::kAreAnswered).and_then([&] {
+    return with_attributes_pruned(run, {&steps, 1}, with_unswept_marked(run, removed));
+  });
+}
+
+Result<Removed> remove_published(const Run& run, std::span<const StepRange> steps, bool are_oldest) {
+  std::ignore = sweep(run);  // The next call tries again.
+  return remove_ranges(run, steps, are_oldest).map(std::bind_front(with_unswept_marked, run));
 }
 
 Result<Removed> remove_stored_so_far(const Run& run) {
@@ -321,6 +381,13 @@ Result<Removed> remove_run(const Run& run) {
                 removed.steps, removed.bytes, to_string(run.id()), removed.unrecorded->message);
   }
   if (done && first > 0) done = remove(run, *listed, {0, first}, removed);
+  if (done && removed.away) {
+    return fail(
+        Code::kUnavailable,
+        "deleted {} steps and freed {} bytes, but {} is still listed, since a shard is away. Repeat the "
+        "command once it is back or forgotten: {}",
+        removed.steps, removed.bytes, to_string(run.id()), removed.away->message);
+  }
   if (done && !listed->empty()) done = run.store().put(layout::supersedes(run.id()), {});
   // Last, so that a run stays listed for as long as it takes up room.
   if (done) done = run.store().put(layout::deleted(run.id()), {});

@@ -4,6 +4,8 @@
 // tombstone, so no helper publishes it again.
 #pragma once
 
+#include <set>
+
 #include "results/reader/run.hpp"
 
 namespace tp {
@@ -14,6 +16,9 @@ struct Removed {
   bool kept_first = false;  // It was asked for, but holds static fields.
   // Set if the store still takes no write. The steps read as deleted, and the next deletion records that.
   std::optional<Error> unrecorded;
+  // Set if a shard did not answer. The steps read as deleted, and a later deletion frees their room there.
+  std::optional<Error> away;
+  std::set<StepIndex> undigested;  // These keep their manifests meanwhile, since their indexes are there.
 };
 
 // Deletes the published steps whose numbers are below `before`, except a first step that holds static

@@ -47,6 +47,11 @@ Printout report_removal(const Run& run, const Removed& removed) {
         "The store takes no write yet, so their manifests stay until the next `tidepool rm`: " +
         removed.unrecorded->message};
   }
+  if (removed.away) {
+    report.warnings.push_back(
+        "Their files on a shard that is away stay until a later deletion in this run: " +
+        removed.away->message);
+  }
   if (!removed.kept_first) return report;
   if (const Result<int64_t> first = run.numbering().number_of(0))
     report.lines.push_back(fmt::format("Kept step {}, which holds the static fields of every step", *first));

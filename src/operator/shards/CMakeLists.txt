@@ -1,0 +1,1 @@
+tidepool_module(shards tp_store)

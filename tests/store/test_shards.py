@@ -1,0 +1,198 @@
+"""Shards are away, lost, added and retired while a real pool runs."""
+
+import contextlib
+import json
+import shutil
+import signal
+import subprocess
+
+import numpy as np
+import pytest
+
+import tidepool
+from support.bucket import serve_bucket
+from support.build import TIDEPOOL, run_tidepool
+from support.processes import kill_and_wait, wait_until
+
+LOAD = ["--simulations", "2", "--ranks", "8", "--block", "16x16x16", "--period", "0.25"]
+
+
+@pytest.fixture
+def store(tmp_path):
+    return "shards://" + "|".join(str(tmp_path / name) for name in "abc")
+
+
+def values(number):
+    return np.arange(8, dtype="float32") + number
+
+
+def write(sim, numbers):
+    for number in numbers:
+        with sim.step(number) as step:
+            step.put("u", values(number))
+    sim.flush(timeout=60)
+
+
+def write_run(pool, name, count):
+    with tidepool.connect(pool.file) as client:
+        sim = client.open(name, "0", writer=0, writers=1)
+        write(sim, range(count))
+        sim.finish(count - 1)
+    wait_until(lambda: tidepool.results(pool.file)[name].state() == "finished", 60)
+
+
+def steps_on(shard, name="jet"):
+    return {int(file.parent.name) for file in shard.glob(f"{name}/0/*/steps/*/[!.]*")}
+
+
+def states(pool):
+    return [shard["state"] for shard in json.loads(pool.run("shards", "--json").stdout)["shards"]]
+
+
+@contextlib.contextmanager
+def away(shard):
+    aside = shard.rename(shard.with_name("away"))
+    yield aside
+    aside.rename(shard)
+
+
+@contextlib.contextmanager
+def load(pool, record, steps):
+    command = [TIDEPOOL, "generate", pool.dir, *LOAD, "--steps", str(steps), "--record", record]
+    with subprocess.Popen(command, cwd=pool.dir) as ranks:
+        try:
+            wait_until(lambda: any(run.get("published") for run in pool.status()["simulations"]), 60)
+            yield
+            assert ranks.wait(120) == 0
+        finally:
+            ranks.kill()
+
+
+def test_a_catalog_apart_has_the_small_files_and_readers_need_not_name_it(make_pool, store, tmp_path):
+    pool = make_pool(3, "--store", store, "--catalog", tmp_path / "catalog")
+    write_run(pool, "jet", 4)
+    assert len(list(tmp_path.glob("catalog/jet/0/*/manifests/*.ok"))) == 4
+    assert not list(tmp_path.glob("[abc]/jet/0/*/manifests")) and not list(tmp_path.glob("catalog/**/*.pack"))
+    assert tidepool.results(store)["jet"][3]["u"][:].tolist() == values(3).tolist()
+    assert json.loads(run_tidepool("ls", store, "--json").stdout)[0]["stored_bytes"] == sum(
+        file.stat().st_size for file in tmp_path.glob("*/jet/0/**/*") if file.is_file())
+    assert "is only the catalog" in run_tidepool("ls", tmp_path / "catalog", check=False).stderr
+    assert "--catalog" in make_pool(0).refusal("up", "--catalog", tmp_path / "other")
+
+
+def test_a_plain_store_is_a_table_of_one(shared_pool, tmp_path):
+    assert states(shared_pool) == ["active"]
+    assert "is not a store of shards" in shared_pool.refusal("shards", "add", tmp_path)
+    assert "no shard's id" in shared_pool.refusal("shards", "retire", "1.5")
+
+
+def test_after_a_loss_fsck_names_just_the_steps_that_had_files_there(make_pool, store, tmp_path):
+    pool = make_pool(3, "--store", store)
+    write_run(pool, "jet", 30)
+    pool.down()
+    backup = tmp_path / "backup"
+    for shard in "abc":
+        shutil.copytree(tmp_path / shard / "jet/0", backup, dirs_exist_ok=True)
+    assert "All 30 published steps" in run_tidepool("fsck", store).stdout
+    name, id_ = max(("b", 1), ("c", 2), key=lambda shard: len(steps_on(tmp_path / shard[0])))
+    lost = steps_on(tmp_path / name)
+    assert lost and "answers" in pool.refusal("shards", "forget", id_)
+    shutil.rmtree(tmp_path / name)
+
+    def named(as_what):
+        done = run_tidepool("fsck", store, check=False)
+        assert done.returncode == 1
+        return {int(line.split()[2]) for line in done.stdout.splitlines() if as_what in line}
+
+    assert json.loads(run_tidepool("ls", store, "--json").stdout)[0]["steps"] == list(range(30))
+    assert (named("cannot be checked"), named("is damaged")) == (lost, set())
+    pool.run("shards", "forget", id_)
+    assert states(pool)[id_] == "forgotten"
+    assert (named("cannot be checked"), named("is damaged")) == (set(), lost)
+    for number in set(range(30)) - lost:
+        assert tidepool.results(store)["jet"][number]["u"][:].tolist() == values(number).tolist()
+
+    pool.up()
+    write_run(pool, "later", 5)
+    run_tidepool("fsck", store, "later")
+    pool.run("restore", "again", "--from", backup)
+    assert "All 30 published steps" in run_tidepool("fsck", store, "again").stdout
+    run_tidepool("rm", store, "jet", "--all")
+
+
+def test_a_deletion_takes_effect_while_a_shard_is_away_and_frees_its_room_later(make_pool, store, tmp_path):
+    pool = make_pool(3, "--store", store)
+    write_run(pool, "jet", 30)
+    pool.down()
+    shard = max(tmp_path / "b", tmp_path / "c", key=lambda one: len(steps_on(one)))
+    with away(shard):
+        assert "shard that is away" in run_tidepool("rm", store, "jet", "--before", 29).stderr
+        assert tidepool.results(store)["jet"].steps() == [29]
+        assert "may be too low" in run_tidepool("usage", store, check=False).stderr
+    assert steps_on(shard) - {29}
+    run_tidepool("rm", store, "jet", "--before", 29)
+    assert set().union(*(steps_on(tmp_path / name) for name in "abc")) == {29}
+    assert len(list(tmp_path.glob("a/jet/0/*/digests/*"))) == 29
+    with away(shard):
+        assert "is still listed" in run_tidepool("rm", store, "jet", "--all", check=False).stderr
+    run_tidepool("rm", store, "jet", "--all")
+    assert not list(tmp_path.glob("*/jet/0/*/steps"))
+
+
+def test_expiry_goes_on_while_a_shard_is_away_and_sweeps_it_later(make_pool, connect, store, tmp_path):
+    pool = make_pool(3, "--store", store)
+    sim = connect(pool.file).open("jet", "0", writer=0, writers=1)
+    write(sim, range(30))
+    run = tidepool.results(store).wait("jet", timeout=60)
+    run.wait(29, timeout=60)
+    shard = max(tmp_path / "b", tmp_path / "c", key=lambda one: len(steps_on(one)))
+    with away(shard) as aside:
+        pool.run("expire", "jet", "--keep-last", 1)
+        wait_until(lambda: run.steps() == [29] and list(tmp_path.glob("a/jet/0/*/unswept")), 60, "expiry")
+        assert steps_on(aside) - {29}
+    write(sim, [30])
+    wait_until(lambda: set().union(*(steps_on(tmp_path / name) for name in "abc")) == {30}, 60, "the sweep")
+
+
+def test_shards_come_and_go_under_load_and_with_a_helper_killed(make_pool, store, tmp_path):
+    pool = make_pool(4, "--store", store, "--catalog", tmp_path / "catalog")
+    with load(pool, tmp_path / "record", 40):
+        assert "shard 3" in pool.run("shards", "add", tmp_path / "d").stdout
+        kill_and_wait([min(pool.helper_pids().values())])
+        pool.run("shards", "retire", 0)
+        shutil.rmtree(tmp_path / "a")
+        run_tidepool("fsck", store)
+    assert states(pool) == ["retired", "active", "active", "active"]
+    assert list(tmp_path.glob("d/**/*.pack"))
+    pool.run("verify", "--record", tmp_path / "record")
+
+
+def test_a_retirement_that_is_killed_loses_nothing_and_can_be_repeated(make_pool, monkeypatch, tmp_path):
+    with serve_bucket(monkeypatch) as bucket:
+        store = f"shards://{bucket.location}|{tmp_path}/b"
+        pool = make_pool(3, "--store", store)
+        write_run(pool, "jet", 20)
+        pool.down()
+        with subprocess.Popen([TIDEPOOL, "shards", pool.dir, "retire", "1"]) as retiring:
+            bucket.before_answer = lambda method, key: method == "PUT" and "/steps/" in key and retiring.kill()
+        assert retiring.returncode == -signal.SIGKILL and states(pool) == ["active", "retiring"]
+        bucket.before_answer = lambda method, key: None
+        run_tidepool("fsck", store)
+        pool.run("shards", "retire", 1)
+        shutil.rmtree(tmp_path / "b")
+        assert "All 20 published steps" in run_tidepool("fsck", store).stdout
+
+
+def test_opening_and_reading_ask_no_shard_that_they_do_not_need(make_pool, monkeypatch, tmp_path):
+    with serve_bucket(monkeypatch) as bucket:
+        store = f"shards://{tmp_path}/a|{tmp_path}/b"
+        pool = make_pool(3, "--store", store)
+        write_run(pool, "jet", 5)
+        pool.down()
+        pool.run("shards", "add", bucket.location)
+        asked = []
+        bucket.before_answer = lambda method, key: asked.append((method, key))
+        run = tidepool.results(store)["jet"]
+        assert [run[number]["u"][0] for number in run.steps()] == list(range(5))
+        run_tidepool("fsck", store)
+        assert asked == []
