@@ -1,5 +1,6 @@
 #include "common/store/sharded_store.hpp"
 
+#include "common/base/digest.hpp"
 #include "common/format/envelope.hpp"
 #include "common/store/gather.hpp"
 #include "common/store/marker.hpp"

@@ -174,7 +174,7 @@ def test_a_retirement_that_is_killed_loses_nothing_and_can_be_repeated(make_pool
         write_run(pool, "jet", 20)
         pool.down()
         with subprocess.Popen([TIDEPOOL, "shards", pool.dir, "retire", "1"]) as retiring:
-            bucket.before_answer = lambda method, key: method == "PUT" and "/steps/" in key and retiring.kill()
+            bucket.before_answer = lambda verb, key: verb == "PUT" and "/steps/" in key and retiring.kill()
         assert retiring.returncode == -signal.SIGKILL and states(pool) == ["active", "retiring"]
         bucket.before_answer = lambda method, key: None
         run_tidepool("fsck", store)

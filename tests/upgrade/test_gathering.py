@@ -46,7 +46,8 @@ def test_an_upgrade_that_is_killed_again_and_again_leaves_the_store_whole(tmp_pa
             early_reader, before = tidepool.results(store), len(spread())
             kill_at(lambda method, key, count: key == "a/.shards-ready")
             kill_at(lambda method, key, count: count > 100 and "/manifests/" in key)
-            assert "tidepool upgrade" in run_tidepool("rm", store, "declared", "--before", 100, check=False).stderr
+            refusal = run_tidepool("rm", store, "declared", "--before", 100, check=False).stderr
+            assert "tidepool upgrade" in refusal
             kill_at(lambda method, key, count: key.startswith("a/.shards/"))
             assert len(spread()) == before
             kill_at(lambda method, key, count: method == "DELETE" and key[0] == "b" and "/manifests/" in key)

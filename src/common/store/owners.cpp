@@ -3,6 +3,7 @@
 #include "common/format/layout.hpp"
 #include "common/format/over_time.hpp"
 #include "common/store/accounts.hpp"
+#include "common/store/keys.hpp"
 #include "common/store/marks.hpp"
 #include "common/store/results.hpp"
 #include "common/store/shards.hpp"

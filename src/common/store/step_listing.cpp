@@ -1,5 +1,7 @@
 #include "common/store/step_listing.hpp"
 
+#include <algorithm>
+
 #include "common/store/keys.hpp"
 
 namespace tp {

@@ -119,7 +119,7 @@ Result<uint64_t> bytes_of_receipts(Store& store, const RunId& run, Listings& fol
 Result<std::vector<StoreEntry>> list_step_folders(Store& store, RunUsage& run,
                                                   const std::vector<StoreEntry>& entries,
                                                   const std::map<StepIndex, StepUsage>& known) {
-  if (store.shards() == nullptr && std::ranges::count(entries, "steps", &StoreEntry::name) == 0) return {};
+  if (std::ranges::count(entries, "steps", &StoreEntry::name) == 0 && store.shards() == nullptr) return {};
   return list_answering(store, layout::steps_folder(run.id)).map([&](PartialListing&& folders) {
     if (!folders.away) return std::move(folders.entries);
     run.shard_away = folders.away->message;
