@@ -14,7 +14,7 @@ Three rules lie in the store and not in its callers, since packs, indexes, attac
 
 | Rule | Without it |
 |---|---|
-| A write to a shard succeeds only if its marker is read afterwards. If that is sealed, the file goes to the successor too | A paused writer's file comes after a retirement's listing, or lands in an emptied bucket. The read takes the place of the look at the store's id, so a write to a bucket takes no more requests |
+| A write to a shard succeeds only if its marker is read afterwards. If that is sealed, the file goes to the successor too | A paused writer's file comes after a retirement's listing, or lands in an emptied bucket. It costs one small read for each file |
 | A file is absent only if the marker and the table have been read since | An emptied shard, or one that was retired under a reader, passes for damage |
 | A run's first file on a folder shard waits for the owner's access list there | Opening would have to visit every shard, and `add` would race with new simulations |
 

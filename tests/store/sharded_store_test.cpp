@@ -113,6 +113,16 @@ TEST_F(Sharded, SmallFilesAreInTheCatalogAndAPackIsWhereItsNameSays) {
   EXPECT_THAT(names_in(*store, step_key()), ElementsAre("p@0.pack", "p@1.pack"));
 }
 
+TEST_F(Sharded, WhatAShardHasLeftInAStepsFolderGoesWithTheRest) {
+  const auto store = filled("abc", 3);
+  for (const char* shard : {"a", "b", "c"}) {
+    for (const char* name : {".witness", ".tmp-1", "p@1.pack.1.witness"})
+      must(must(open_new_shard(scratch_ / shard))->put(step_key(name), {}));
+  }
+  for (const StoreEntry& file : must(store->list(step_key()))) must(store->remove(step_key(file.name)));
+  EXPECT_THAT(names_in(*store, folder_of(step_key())), testing::IsEmpty());
+}
+
 TEST_F(Sharded, AReaderFindsTheCatalogWhileTheFirstShardIsAway) {
   must(filled("abC", 2)->put("file", text("x")));
   take_away("a");

@@ -13,7 +13,6 @@
 namespace tp {
 namespace {
 
-// A shard's marker tells it from another store, as the id does for a catalog.
 Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge age,
                                            std::chrono::seconds throttling_limit, ShardUse use) {
   if (location.starts_with(kS3Scheme)) {
@@ -30,7 +29,7 @@ Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge
         })
         .map(make_agreeing_store)
         .map([&](std::unique_ptr<Store> bucket) {
-          const bool keeps_identity = age == StoreAge::kMustExist && use == ShardUse::kCatalog;
+          const bool keeps_identity = age == StoreAge::kMustExist && use != ShardUse::kGlance;
           return keeps_identity ? keeping_identity(std::move(bucket)) : std::move(bucket);
         })
         .map(spending_ballast);

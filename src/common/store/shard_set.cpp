@@ -294,7 +294,14 @@ Result<std::vector<StoreEntry>> ShardSet::list(const ShardView& view, ShardId sh
                    [&](std::vector<StoreEntry>&& found) { entries = std::move(found); });
              })
       .and_then([&] { return entries.empty() ? is_sealed(view, shard) : false; })
-      .map([&](bool /*is_sealed*/) { return std::move(entries); });
+      .map([&](bool /*is_sealed*/) {
+        if (depth_in_steps(folder) != StepsDepth::kStep) return std::move(entries);
+        for (StoreEntry& entry : entries) {
+          if (!entry.is_folder) entry.name = alias_on_shard(entry.name, shard);
+        }
+        tidy_listing(entries);
+        return std::move(entries);
+      });
 }
 
 Result<std::shared_ptr<const ShardView>> ShardSet::view_with(ShardId shard) {

@@ -9,6 +9,8 @@
 namespace tp {
 namespace {
 
+constexpr std::string_view kAliasSuffix = ".own";
+
 std::string table_key(uint64_t number) { return fmt::format("{}/{:012}", kShardTables, number); }
 
 using Parts = std::vector<std::string_view>;
@@ -44,6 +46,15 @@ StepsDepth depth_in_steps(std::string_view key) {
   const Parts parts = split(key, '/');
   const std::optional<size_t> steps = position_of_steps(parts);
   return steps ? static_cast<StepsDepth>(std::min<size_t>(parts.size() - *steps, 3)) : StepsDepth::kElsewhere;
+}
+
+std::string alias_on_shard(const std::string& file_name, ShardId shard) {
+  const bool is_shards_own = file_name.starts_with('.') || file_name.ends_with(".witness");
+  return is_shards_own ? file_name + name_on_shard(kAliasSuffix, shard) : file_name;
+}
+
+std::string without_alias(const std::string& key) {
+  return key.ends_with(kAliasSuffix) && shard_in_name(key) ? key.substr(0, key.rfind('@')) : key;
 }
 
 // Part of the stored format, as are the next two.

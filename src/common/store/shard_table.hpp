@@ -42,6 +42,13 @@ struct ShardTable {
 enum class StepsDepth : uint8_t { kElsewhere, kSteps, kStep, kFile };
 StepsDepth depth_in_steps(std::string_view key);
 
+// A shard makes some files of its own beside a step's, such as temporary ones and witnesses, whose names do
+// not say where they are. A listing shows each under an alias that does, so that it can be removed. Other
+// names stay.
+std::string alias_on_shard(const std::string& file_name, ShardId shard);
+// The inverse, for a key.
+std::string without_alias(const std::string& key);
+
 // Where releases up to 0.3.1 put any file, among so many shards.
 ShardId hashed_shard(std::string_view key, uint32_t count);
 

@@ -225,7 +225,7 @@ class ShardedStore final : public Store {
       shard = table.stand_in_for(shard, key);
       if (shard != kCatalog && shard >= view.links.size()) return {};
       const Result<> removed = set_->check_is_own(view, shard).and_then([&] {
-        return set_->ask(view, shard, [&](Store& store) { return store.remove(key); });
+        return set_->ask(view, shard, [&](Store& store) { return store.remove(without_alias(key)); });
       });
       if (!removed || shard == kCatalog || table.shards[shard].state == ShardState::kActive) return removed;
     }
