@@ -93,7 +93,7 @@ def test_after_a_loss_fsck_names_just_the_steps_that_had_files_there(make_pool, 
     backup = tmp_path / "backup"
     for shard in "abc":
         shutil.copytree(tmp_path / shard / "jet/0", backup, dirs_exist_ok=True)
-    assert "All 30 published steps" in run_tidepool("fsck", store).stdout
+    assert "Whole: 30 steps" in run_tidepool("fsck", store).stdout
     name, id_ = max(("b", 1), ("c", 2), key=lambda shard: len(steps_on(tmp_path / shard[0])))
     lost = steps_on(tmp_path / name)
     assert lost and "answers" in pool.refusal("shards", "forget", id_)
@@ -102,13 +102,13 @@ def test_after_a_loss_fsck_names_just_the_steps_that_had_files_there(make_pool, 
     def named(as_what):
         done = run_tidepool("fsck", store, check=False)
         assert done.returncode == 1
-        return {int(line.split()[2]) for line in done.stdout.splitlines() if as_what in line}
+        return {int(line.split()[2]) for line in done.stdout.splitlines() if as_what in line and " step " in line}
 
     assert json.loads(run_tidepool("ls", store, "--json").stdout)[0]["steps"] == list(range(30))
-    assert (named("cannot be checked"), named("is damaged")) == (lost, set())
+    assert (named("could not be checked"), named("is damaged")) == (lost, set())
     pool.run("shards", "forget", id_)
     assert states(pool)[id_] == "forgotten"
-    assert (named("cannot be checked"), named("is damaged")) == (set(), lost)
+    assert (named("could not be checked"), named("is damaged")) == (set(), lost)
     for number in set(range(30)) - lost:
         assert tidepool.results(store)["jet"][number]["u"][:].tolist() == values(number).tolist()
 
@@ -116,7 +116,7 @@ def test_after_a_loss_fsck_names_just_the_steps_that_had_files_there(make_pool, 
     write_run(pool, "later", 5)
     run_tidepool("fsck", store, "later")
     pool.run("restore", "again", "--from", backup)
-    assert "All 30 published steps" in run_tidepool("fsck", store, "again").stdout
+    assert "Whole: 30 steps" in run_tidepool("fsck", store, "again").stdout
     run_tidepool("rm", store, "jet", "--all")
 
 
@@ -180,7 +180,7 @@ def test_a_retirement_that_is_killed_loses_nothing_and_can_be_repeated(make_pool
         run_tidepool("fsck", store)
         pool.run("shards", "retire", 1)
         shutil.rmtree(tmp_path / "b")
-        assert "All 20 published steps" in run_tidepool("fsck", store).stdout
+        assert "Whole: 20 steps" in run_tidepool("fsck", store).stdout
 
 
 def test_opening_and_reading_ask_no_shard_that_they_do_not_need(make_pool, monkeypatch, tmp_path):
