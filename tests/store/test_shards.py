@@ -194,5 +194,5 @@ def test_opening_and_reading_ask_no_shard_that_they_do_not_need(make_pool, monke
         bucket.before_answer = lambda method, key: asked.append((method, key))
         run = tidepool.results(store)["jet"]
         assert [run[number]["u"][0] for number in run.steps()] == list(range(5))
-        run_tidepool("fsck", store)
+        run_tidepool("show", store, "jet")
         assert asked == []
