@@ -70,6 +70,7 @@ def test_a_blocked_writer_does_not_pile_up_reads_of_a_slow_store(bucket, cluster
             reads.append(key)
             time.sleep(12)
 
+    wait_until(lambda: ".pools/upgraded" in bucket.objects, what="the one walk, which reads declarations too")
     client = tidepool.connect(cluster.file)
     run = client.open("jet", run="r", fields={"u": tidepool.Field((2,), "int8", 2)})
     run.put(0, "u", 0, (0,), np.int8([1]))
