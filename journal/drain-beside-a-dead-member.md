@@ -45,7 +45,6 @@ Nobody then answers for A, the old epoch cannot be sealed, and its members wait 
 
 The second history now needs the operator to declare A lost, or to give its drawn id to another folder. Either is a bad disk, and C's is then a second. `DRAWN` in the model is a set of such helpers; [model.md](../docs/model.md#the-larger-search) has the searches.
 
-**What is left.** A helper with `--id` still waits, and so does one of a local pool that is sent SIGTERM by hand. `scale` and `down` start the dead helper first. That costs one idle process, and holds up no block.
-Its log names the three ways out: the store, the silent helper, or `tidepool forget`, which needs no store. After `forget`, B and a wiped A are two bad disks, so no driver takes their word.
+**Since then** every folder has [a number that is never used again](members-are-never-reused.md), so no drainer waits, and `DRAWN` and `DRAINER_TELLS_FELLOWS` have left the model.
 
-**Tests.** `tests/faults/test_drain_beside_a_loss.py`, a quarter of the seeds of `simulate --blackout`, and half of those of `--restores`.
+**Tests.** `tests/faults/test_drain_beside_a_loss.py`, and some seeds of `simulate --blackout` and `--restores`.

@@ -36,8 +36,8 @@ The last one came from the code and not from the design: it sent accepts to memb
 The design had promises synced, since "unsynced promises allow two successors after restarts". The planted bug for that rule held, also with two restarts and a bad disk.
 An accept is addressed to the incarnation that promised, so a promise need not outlive it. That saves each handover a sync.
 
-## What is left
+## What was left
 
 A ledger of two forks if a drainer's folder is deleted before the store has the link, its id is used again, and the other member returns with an old disk. The model counts that deletion as a bad disk.
 The two then answer just as they would if one had lost its disk and the other had only restarted, and that ledger must go on. Only a drainer that waits for the store could prevent it, and drains are promised while the store is down.
-With three members it holds without that. Forgetting a majority gives up safety on the operator's word, and is not modelled.
+With three members it holds without that. Both that fork and the one after a forgotten majority [have since been ended](members-are-never-reused.md).

@@ -51,8 +51,8 @@ They do so only when asked for a report, after a change, and once two lives have
 `FAILURES=2` and changes of size between epochs gave no counterexample within the bounds of `quick.cases`. The new `forgetting.pml` gave one, because it lacked the rule that an unheard member keeps what it has accepted. The code has that rule.
 With five members and votes, that model did not finish in 3 GB (46 million states), so it is searched there with an empty ledger.
 
-One corner is left open, found by reading. With a majority forgotten, a driver adopts a survivor's accepted successor under its ordinary number. The forgotten may have decided another with that number, of which the store never heard.
-No rule closes it. The survivor and the store are the same if its successor was the one that was decided, and has saved blocks since. Adopting it forks the ledger in the one history, and passing it over forks it in the other.
+One corner was left open, found by reading. With a majority forgotten, a driver adopts a survivor's accepted successor under its ordinary number. The forgotten may have decided another with that number, of which the store never heard.
+No rule that reads only those two closes it. The survivor and the store are the same if its successor was the one that was decided, and has saved blocks since. Adopting it forks the ledger in the one history, and passing it over forks it in the other. [Asking every helper](members-are-never-reused.md#a-forgotten-majority) does.
 
 ## Checks
 

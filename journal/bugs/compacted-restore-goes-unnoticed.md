@@ -8,8 +8,8 @@ SIGTERM ends each with status 0 and no ledger parked, so deleting the folders lo
 
 **Fix.** A helper whose last revision has been compacted cannot tell, so it restarts as after a restore. It leaves no word for the others, or one long pause would restart the pool. An entry that is older than a helper's own never displaces it.
 
-Comparing the new listing with the old copy would spare that restart, but misses a backup that only lacks newer keys.
+Comparing the new listing with the old copy would spare that restart, but misses a backup that only lacks newer keys. A [later fix](compaction-restarted-the-pool.md) closes that gap, and compares.
 
 **Test.** `test_a_restore_whose_revision_was_bumped_and_compacted` in `tests/cli/test_etcd_gone_back.py`.
 
-**Cost.** A helper that is out of touch for longer than etcd keeps its history restarts. A new watch may take one more read.
+**Cost.** A new watch may take one more read.

@@ -4,5 +4,4 @@ The author of the ledger's chains and an independent tester saw these. None has 
 
 | Fault | What is known |
 |---|---|
-| Pools that run under two Unix accounts cannot pass a run on | `.ledgers/UID` has mode 0700 |
 | `ls` showed 0 B for a run that had just been replaced | Seen once, and not traced |

@@ -7,9 +7,9 @@ Now it is excused only if its disk had no readable entry of that epoch when it d
 
 **Fix.** A drainer that has restarted first asks up to 64 living helpers for the ledgers that name it.
 
-**What is left.** If etcd has lost the run and the other members are away, nobody can tell it. Counting a drained member as an emptied one would end the wait, but is safe only [for an id that may be used again](../drain-beside-a-dead-member.md).
+**What was left.** If etcd has lost the run and the other members are away, nobody can tell it. Counting a drained member as an emptied one would end the wait, but is safe only [for an id that may be used again](../drain-beside-a-dead-member.md).
 
-**A mark in the store is not safe alone.** The idea was that a drainer whose links are all stored writes `.helpers/ID/drained`, and then counts as an emptied member without being asked. But a helper that has drained may start again under its id, also while the store is down, and the mark stays. It then votes with one fellow, that fellow comes back with an old disk, and a driver that cannot reach the marked helper goes on without the vote. That loses a saved block to one bad disk, to save a `forget`. The model shows it with `DROP=DRAINED_IS_NO_ANSWER`.
+**A mark in the store is not safe alone.** The idea was that a drainer whose links are all stored writes `.helpers/ID/drained`, and then counts as an emptied member without being asked. But a helper that has drained may start again under its id, also while the store is down, and the mark stays. It then votes with one fellow, that fellow comes back with an old disk, and a driver that cannot reach the marked helper goes on without the vote. That loses a saved block to one bad disk, to save a `forget`. The model shows it with `DROP=MARK_ENDS_THE_MEMBER`.
 
 | What would make a mark safe | Cost |
 |---|---|
@@ -17,8 +17,8 @@ Now it is excused only if its disk had no readable entry of that epoch when it d
 | A helper removes its mark before it takes a ledger | No helper could join a ledger while the store is down |
 | The mark names epochs, which the drainer finds in the store's chains | Every drain reads the chain of every open run, since an emptied helper cannot tell that it is one |
 
-None is built. The first also ends the fork by a reused id, so it is the one to try.
+The first [is built](../members-are-never-reused.md#a-member-that-drains-unaware), and with it the mark. A new folder under the same id is no longer that member, so its drain says nothing of the old one.
 
-**Test.** Seed 150 of `--rivals`, in `simulation.rivals`, showed it again until this fix. `test_a_ledger_goes_on_without_an_emptied_member_that_has_drained` shows what is left, and is expected to fail.
+**Test.** Seed 150 of `--rivals`, in `simulation.rivals`, showed it again until this fix. `test_a_ledger_goes_on_without_an_emptied_member_that_has_drained` needs the mark.
 
 **Cost.** One round of calls in such a drain, and 0.3 s if a helper is silent.

@@ -12,11 +12,11 @@ Records were passed over likewise, and a drain then ended with status 0, which l
 
 **That left the run waiting** after the disks had recovered, as a tester of the fix found. A journal is taken in only at a start, so a helper now tries the pages again, and restarts itself once all can be read.
 
-**Cost.** A page that stays unreadable fails every drain of its helper, even if it held only stored records, since nothing shows what it held. The operator must [give it up](../../docs/troubleshooting.md#a-lost-helper).
+**Cost.** A page that stayed unreadable failed every drain of its helper, even if it held only stored records, since nothing shows what it held. The operator must [give it up](../../docs/troubleshooting.md#a-lost-helper).
 
-## Still open
+## Draining with a bad page
 
-`test_a_helper_with_a_bad_page_drains_once_all_is_published` is expected to fail. Status 0 lets the folder go, so it needs proof that the page held nothing that is needed. These were weighed, and none was built:
+Status 0 lets the folder go, so it needs proof that the page held nothing that is needed. These were weighed first:
 
 | Proof | Why it falls short |
 |---|---|
@@ -26,3 +26,6 @@ Records were passed over likewise, and a drain then ended with status 0, which l
 | etcd lists no open run | etcd may have been emptied or restored |
 
 A note of each spent file in the journal would do for most pages. That is a new format, with a further write for each file.
+
+**Fix.** The page was written before this start, for a run that the store then marked as unfinished. The helper lists those marks, and may drain once each has gone. That a run is parked is not enough, since it may be parked with a block that counts as lost and lies on this very page.
+So an abandoned run with unpublished blocks keeps such a helper from status 0 until it is deleted. The test is `test_a_helper_with_a_bad_page_drains_once_all_is_published`.

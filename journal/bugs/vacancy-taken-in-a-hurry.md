@@ -6,5 +6,4 @@ One of them was killed 48 ms later, before the vacancy was filled. Two members c
 Now an install that loses a target never settles for fewer, and a driver that finds only two waits 0.2 s and chooses again. The plot `--refill` makes that moment common: 41 of 547 seeds failed before, and none of 1,000 after.
 The cost is 0.2 s for each open or handover in a pool that really has two helpers. A helper that takes longer to join still leaves a vacancy for that long.
 
-**What is left.** If one of two members dies, the run waits for it or for `forget`. The survivor has every chosen vote, so the store could judge its successor, as after a forgotten majority. But every later handover of two members would then have to read the store, and that has been neither modelled nor tried.
-`test_a_ledger_of_two_goes_on_without_one` shows it, and is expected to fail.
+**What was left.** If one of two members died, the run waited for it or for `forget`. The store now [judges the survivor's successor](../members-are-never-reused.md#a-ledger-with-only-a-quorum): `test_a_ledger_of_two_goes_on_without_one`.

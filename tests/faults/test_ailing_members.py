@@ -90,3 +90,49 @@ def test_a_folder_with_records_that_could_not_be_read_is_not_given_up(cluster):
     assert "Keep the folder" in (cluster.dir / "s1.log").read_text()
     cluster.start("s1")
     cluster.drain("s1")
+
+
+def test_a_helper_with_a_bad_page_drains_once_all_is_published(cluster):
+    run = kill_with_open_steps(cluster, ["s1", "s2"])
+    start_with_a_bad_page(cluster, "s1", "records")
+    cluster.start("s2", "s3", "n1")
+    for step in STEPS:
+        save(run, step, [1, 2, 3])
+    assert_published(cluster.store, STEPS)
+    cluster.run("close", "jet", "--run", "r")
+    cluster.drain("s1")
+
+
+def test_a_pool_of_three_drains_beside_a_disk_that_takes_no_writes(make_drill):
+    site = make_drill(helpers=3).site
+    save(open_run(site.file, run="r"), 0, [0])
+    sick, leaver, _ = site.running()
+    sick.shim.set(Call.WRITE | Call.SYNC, f"{sick.dir}/", error=errno.EROFS)
+    leaver.signal(signal.SIGTERM)
+    wait_until(lambda: leaver not in site.running(), 10, "the drain")
+    leaver.await_drained()
+
+
+@pytest.fixture
+def second_disk(disk):
+    yield from small_disk(disk.with_name("s2"), "16m")
+
+
+def test_a_ledger_leaves_two_members_whose_disks_are_filled_at_once(disk, second_disk):
+    with contextlib.closing(Cluster(disk.parent)) as cluster:
+        cluster.start(*SEEDS)
+        run = open_run(cluster.file, run="r")
+        save(run, 0, [0])
+        cluster.start("n1", "n2")
+        steps = iter(range(1, 2000))
+
+        def has_left():
+            for full in disk, second_disk:
+                fill(full / f"filler{(step := next(steps))}")
+            run.put(step, "rho", block=0, start=(0, 0, 0), data=field_at(0)[:EDGE])
+            run.flush(timeout=10)
+            return not {"s2", "s3"} & set(cluster.status()["simulations"][0]["ledger"])
+
+        wait_until(has_left, 60, "the ledger to move")
+        save(run, 0, [1, 2, 3])
+        assert_published(cluster.store, [0])

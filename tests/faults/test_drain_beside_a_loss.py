@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import signal
-import subprocess
 
 import numpy as np
 import pytest
@@ -36,23 +35,8 @@ def drain_beside_a_loss(site):
             leaver.await_drained()
 
 
-def test_a_member_drains_beside_a_dead_one_while_the_store_is_down(make_drill):
-    site = make_drill(5, named=False).site
+@pytest.mark.parametrize("has_given_id", [False, True])
+def test_a_member_drains_beside_a_dead_one_while_the_store_is_down(make_drill, has_given_id):
+    site = make_drill(5, named=has_given_id).site
     with drain_beside_a_loss(site) as (_, leaver):
         leaver.process.wait(THREE_LEASES_S)
-
-
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="its id may be given again")
-def test_a_member_with_a_given_id_drains_beside_a_dead_one_while_the_store_is_down(make_drill):
-    site = make_drill(5).site
-    with drain_beside_a_loss(site) as (_, leaver):
-        leaver.process.wait(THREE_LEASES_S)
-
-
-def test_such_a_drainer_says_what_it_waits_for_and_goes_once_the_dead_one_is_forgotten(make_drill):
-    site = make_drill(5).site
-    with drain_beside_a_loss(site) as (victim, leaver):
-        wait_until(lambda: "neither the store nor a silent helper" in leaver.log.read_text(), what="a reason")
-        site.await_state(victim, "silent")
-        site.run("forget", victim.id)
-        wait_until(lambda: not leaver.running(), what="the drain to end without the store")

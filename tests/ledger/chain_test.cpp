@@ -95,6 +95,25 @@ class Chain : public testing::Test {
   uint64_t ids = 0;
 };
 
+TEST_F(Chain, AForcedLinkCompetesWithOneThatTheForgottenHaveChosen) {
+  resume();
+  const auto force = [&] {
+    Epoch forced = successor_of(run.ledger, EpochKind::kOpen, true);
+    forced.id = ConfigId{++ids};
+    return std::pair(forced, create_epoch(files, run, forced).value());
+  };
+  const Epoch early = next(EpochKind::kOpen, first);
+  EXPECT_TRUE(record_epoch(files, id, early));
+  EXPECT_EQ(force().second.id, early.id);
+
+  run.ledger = early;
+  const Epoch late = next(EpochKind::kOpen, first);
+  const auto [forced, winner] = force();
+  EXPECT_EQ(winner.id, forced.id);
+  EXPECT_TRUE(record_epoch(files, id, late));
+  EXPECT_EQ(ChainStore(files, id).head()->id, forced.id);
+}
+
 TEST_F(Chain, OneOfTwoPoolsGetsAParkedRun) {
   const Epoch mine = next(EpochKind::kOpen, first);
   EXPECT_EQ(create_epoch(files, run, mine)->id, mine.id);

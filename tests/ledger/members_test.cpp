@@ -129,6 +129,33 @@ TEST_F(MembersTest, TakesNoPartInAHandoverOfAnotherEtcd) {
   EXPECT_FALSE(members.find(run, epoch(1).id)->acceptor().sealed());
 }
 
+TEST_F(MembersTest, OnlyTheMembersOwnFolderCanSayThatItHasNothing) {
+  finish_recovery();
+  Seal of_another = seal(1, self.incarnation);
+  of_another.epoch.members[0].folder_id = 5;
+  EXPECT_FALSE(ask(of_another));
+  EXPECT_EQ(ask(seal(2, self.incarnation))->standing, Standing::kWiped);
+}
+
+TEST_F(MembersTest, AnOfferThatTheForgottenMayHaveChosenNeverVotesOnceItIsSought) {
+  finish_recovery();
+  ASSERT_TRUE(ask(install(2)));
+  SeekSuccessor seek{self.incarnation, run, epoch(1)};
+  seek.epoch.members = {{"a", Incarnation{2}}, {"b", Incarnation{3}}};
+  EXPECT_FALSE(ask(seek));
+  KvUpdate forgetting{.reset = true, .revision = 1};
+  for (const Identity& member : seek.epoch.members)
+    forgetting.changes.push_back(
+        {keys::helper(member.id), serialize(HelperEntry{member, HelperState::kLost})});
+  node.directory.apply(forgetting);
+  EXPECT_FALSE(ask(seek).value());
+
+  const Accept vote{{run, epoch(2).id, self.id, self.incarnation}, 0, {{.ballot = {1}}}};
+  EXPECT_EQ(ask(vote)->verdict, Verdict::kSealed);
+  EXPECT_EQ(ask(seek).value().value_or(Epoch()).id, epoch(2).id);
+  EXPECT_EQ(ask(seal(2, self.incarnation))->standing, Standing::kRestarted);
+}
+
 TEST_F(MembersTest, ARetiredCopyForwardsThoughEtcdHasNoRun) {
   finish_recovery();
   ASSERT_TRUE(ask(install(1)));

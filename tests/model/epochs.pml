@@ -32,7 +32,7 @@
 #define READ_STORE_AFTER_SEAL 25
 #define DRAINER_AWAITS_OUTCOME 26
 #define DRAINER_TELLS_SUCCESSORS 27
-#define DRAINER_TELLS_FELLOWS 28
+#define NEW_FOLDER_IS_NO_MEMBER 28
 #define EXCLUSIVE_CREATE 29
 #define FIRST_SNAPSHOT_COUNTS 30
 #define PUBLISH_BEFORE_PARKING 31
@@ -47,7 +47,11 @@
 #define UNPROVED_ARE_KEPT 40
 #define LOSER_STAYS_OUT 41
 #define SHARED_BINDS_ITS_OWN 42
-#define DRAINED_IS_NO_ANSWER 43
+#define MARK_ENDS_THE_MEMBER 43
+#define MARK_NEEDS_STORED_LINKS 44
+#define PASSING_IS_FOR_GOOD 45
+#define BARE_JUDGES_ARE_INTACT 46
+#define PASSING_ADOPTS 47
 
 /* Bounds. Each proposer has one ballot and a digest of its own, and each driver has one round. */
 #ifndef RESIZES /* 1: the setting changes, so any epoch may bear one failure fewer. */
@@ -70,9 +74,6 @@
 #endif
 #ifndef DRAINS
 #define DRAINS 0
-#endif
-#ifndef DRAWN /* A bit for each helper whose folder drew its id, so that no other folder gets that. */
-#define DRAWN 0
 #endif
 #ifndef DISCARDS
 #define DISCARDS 0
@@ -101,6 +102,8 @@
 #define with_vacancies(e) (only(majority(e)) - 1)
 #define EPOCHS (DRIVERS + 1) /* The first, and what each driver proposes. */
 #define DECIDED 3
+#define PASSING 4 /* The round of a seal that makes the store the judge. */
+#define is_bare(e) (size(names[e]) == majority(e))
 
 #define NONE 0
 #define INTACT 1
@@ -108,6 +111,7 @@
 #define BLANK 3   /* Made by a seal that found none. */
 #define RETIRED 4 /* A tombstone. */
 #define DROPPED 5 /* By this incarnation. */
+#define FORMER 6  /* None, and the folder has another number than the member had. */
 
 typedef Copy {
   unsigned standing : 3;
@@ -116,7 +120,7 @@ typedef Copy {
   unsigned digest : 2;
   unsigned disk_ballot : 2;
   unsigned disk_digest : 2;
-  unsigned round : 2;     /* The link's register. A copy that has promised a round is sealed. */
+  unsigned round : 3;     /* The link's register. A copy that has promised a round is sealed. */
   unsigned accepted_round : 2;
   unsigned accepted : 2;
   unsigned carries : 1   /* Has synced that its epoch is decided. */
@@ -132,6 +136,8 @@ byte closed;                 /* The epochs that are closing, or closed if they a
 byte number[EPOCHS];
 byte installed[EPOCHS];      /* The digest that it starts with, or 0. */
 byte stored;                 /* The number of the highest link in the store. */
+byte keyed;                  /* The successors of bare epochs that it has. Lower links may be missing. */
+byte marked[EPOCHS];         /* The members of which it says that they have drained. */
 byte snapshot[EPOCHS];       /* In the store, by number: 0 for no file, or else 1 + digest. */
 byte published;              /* The digest in the manifest. */
 byte left, forgotten, spoiled;
@@ -180,19 +186,21 @@ inline blank(e, h, becomes) {
   copy(e, h).round = 0; copy(e, h).accepted_round = 0; copy(e, h).accepted = 0; copy(e, h).carries = 0
 }
 
-#define ROUND (keeps(UNIQUE_ROUNDS) -> me : 1)
+#define ROUND (passes -> PASSING : (keeps(UNIQUE_ROUNDS) -> me : 1))
 #define may_take(h) \
-  (!has(left, h) && copy(old, h).standing != RETIRED && (copy(old, h).round <= ROUND || drops(PROMISE_IS_KEPT)))
+  (!has(left, h) && copy(old, h).standing != RETIRED && copy(old, h).standing != FORMER && \
+   (copy(old, h).round <= ROUND || drops(PROMISE_IS_KEPT)))
 
 /* Whether the promises, or the accepts, of these members count. */
 #define enough_intact(set) \
   (size((set) & intact | drops(FORGOTTEN_IS_NO_SEAL) * lost) + drops(SEAL_NEEDS_QUORUM) >= majority(old))
 #define suffices(set) \
-  (enough_intact(set) || ((set) | lost) == names[old] && size(wiped | lost) <= borne(old) && ((set) & ~wiped) != 0)
+  (enough_intact(set) || ((set) | lost) == names[old] && size(wiped | lost) <= borne(old) && ((set) & ~wiped) != 0 && \
+   (passes || !is_bare(old) || drops(BARE_JUDGES_ARE_INTACT)))
 
 inline stop() {
   old = 0; e = 0; h = 0; heard = 0; intact = 0; wiped = 0; lost = 0; doubted = 0; latest = 0; highest = 0; value = 0; targets = 0;
-  promisers[me] = 0; forget_early();
+  promisers[me] = 0; passes = 0; forget_early();
   goto done
 }
 
@@ -202,14 +210,14 @@ inline seal(h) {
   :: copy(old, h).standing == RESTARTED && DISCARDS > 0 && keeps(WITNESS_IS_LISTED) -> doubted = doubted | unlisted | forgotten
   :: else
   fi;
-  copy(old, h).round = ROUND; copy(old, h).promised = 0;
+  copy(old, h).round = (passes && drops(PASSING_IS_FOR_GOOD) -> me : ROUND); copy(old, h).promised = 0;
   promisers[me] = promisers[me] | only(h); heard = heard | only(h);
   if
   :: copy(old, h).standing == INTACT || drops(DISTRUST_RESTARTED) && holds(old, h) -> intact = intact | only(h)
   :: else
   fi;
   if
-  :: keeps(ADOPT_ACCEPTED) && copy(old, h).accepted_round > latest ->
+  :: keeps(ADOPT_ACCEPTED) && (!passes || keeps(PASSING_ADOPTS)) && copy(old, h).accepted_round > latest ->
      latest = copy(old, h).accepted_round; e = copy(old, h).accepted
   :: else
   fi;
@@ -251,6 +259,7 @@ inline propose() {
 proctype driver(byte me) {
   byte old, e, h, heard, intact, wiped, lost, doubted, latest, highest, value, targets;
   byte sources, told[HELPERS], proofs, chosen, chosen_ballot;
+  bit passes;
 #if DROP == READ_STORE_AFTER_SEAL
   stored == 0;
 #endif
@@ -267,17 +276,19 @@ proctype driver(byte me) {
        if :: (heard | lost | sources) == 0 -> pick(old, decided) :: else fi;
        if :: names[old] == 0 && has(closed, old) && keeps(CLOSED_IS_THE_LAST) -> stop() :: else fi;
        if :: names[old] == 0 -> value = snapshot[number[old]] - 1; break :: else fi;
+       if :: STORE && (heard | lost) == 0 && is_bare(old) -> passes = 1 :: skip fi;
        pick(h, names[old] & ~heard & ~lost);
        if /* A forgotten helper may be alive, and the driver may not know that it is forgotten. */
        :: has(forgotten, h) -> lost = lost | only(h)
-       :: h == 0 && drops(DRAINED_IS_NO_ANSWER) -> /* It drained before epoch 0, said so in the store, and came back. */
+       :: has(marked[old], h) || /* Or it drained before epoch 0, said so, and came back as the same member. */
+          h == 0 && drops(MARK_ENDS_THE_MEMBER) ->
           lost = lost | only(h); wiped = wiped | only(h)
        :: may_take(h) -> seal(h)
        :: else -> stop()
        fi;
        h = 0;
        if
-       :: suffices(heard) -> break
+       :: suffices(heard) || passes && intact != 0 -> break
        :: else
        fi
      }
@@ -301,8 +312,17 @@ proctype driver(byte me) {
        fi;
        stop()
      }
+  :: atomic { /* And what follows a bare one that has passed that on. */
+       passes;
+       if
+       :: !has(keyed, next[old]) ->
+          decide(old, e); keyed = keyed | only(e); stored = (number[e] > stored -> number[e] : stored)
+       :: else
+       fi;
+       stop()
+     }
   :: atomic { /* `heard` are now those that have accepted. */
-       names[old] != 0;
+       names[old] != 0 && !passes;
        pick(h, names[old] & ~heard & ~lost);
        if /* One that the driver has not heard counts too, if it is the incarnation that was installed. */
        :: may_take(h) && copy(old, h).standing == INTACT &&

@@ -7,7 +7,8 @@ inline restart(h, disk, revived) {
   d_step {
     for (e : 0 .. EPOCHS - 1) {
       if
-      :: disk == wiped_disk || copy(e, h).standing == NONE -> blank(e, h, NONE)
+      :: copy(e, h).standing == FORMER -> blank(e, h, (disk == old_disk -> RESTARTED : FORMER))
+      :: disk == wiped_disk && copy(e, h).standing != FORMER || copy(e, h).standing == NONE -> blank(e, h, NONE)
       :: disk != wiped_disk && copy(e, h).standing == DROPPED -> blank(e, h, (revived -> RESTARTED : NONE))
       :: disk == old_disk && (holds(e, h) || copy(e, h).standing == RETIRED) -> blank(e, h, RESTARTED)
       :: disk == old_disk && copy(e, h).standing == BLANK -> blank(e, h, NONE)
@@ -52,7 +53,7 @@ inline retire(e, set) {
 #define is_stored(e) (next[e] != 0 && stored > number[e])
 
 /* A drainer goes once each of its copies has an outcome. The store has the links, or else a quorum of successors
- * have synced them, and its fellows too unless its id is drawn. Its folder may then be deleted. */
+ * have synced them. In the first case it leaves a mark there. Its folder may then be deleted. */
 inline leave(h) {
   d_step {
     may = 1;
@@ -61,14 +62,15 @@ inline leave(h) {
       may = may && !awaits_outcome(e) &&
             (next[e] == 0 || is_stored(e) || !has(names[e], h) || size(holders) >= majority(next[e]) || drops(DRAINER_TELLS_SUCCESSORS))
     }
-    carriers = 0;
+    carriers = 0; retired = may; /* Whether it leaves a mark. */
     for (e : 0 .. EPOCHS - 1) {
+      retired = retired && (!has(names[e], h) || next[e] == 0 || is_stored(e) || drops(MARK_NEEDS_STORED_LINKS))
+    }
+    for (e : 0 .. EPOCHS - 1) {
+      marked[e] = marked[e] | (names[e] & (retired << h));
       if
       :: may && has(names[e], h) && next[e] != 0 ->
-         if
-         :: !is_stored(e) && !has(DRAWN, h) && keeps(DRAINER_TELLS_FELLOWS) -> retire(e, EVERYONE & ~left)
-         :: else -> retire(e, only(h))
-         fi;
+         retire(e, only(h));
          for (i : 0 .. HELPERS - 1) {
            if
            :: !is_stored(e) && keeps(DRAINER_TELLS_SUCCESSORS) && holds(next[e], i) && carriers < majority(next[e]) ->
@@ -109,7 +111,13 @@ proctype world() {
   do
   :: atomic {
        STORE && stored < number[head] -> pick(e, decided);
-       if :: number[e] > stored -> stored = number[e] :: else fi;
+       if
+       :: number[e] > stored ->
+          stored = number[e];
+          for (i : 0 .. EPOCHS - 1) { keyed = keyed | (next[i] == e && names[i] != 0 && is_bare(i)) << e }
+          i = 0
+       :: else
+       fi;
        e = 0
      }
   :: atomic { STORE && COMPLETE && published == 0 && saved != 0 -> published = saved }
@@ -135,14 +143,16 @@ proctype world() {
        e = 0; h = 0
      }
   :: atomic { drains < DRAINS -> pick(h, EVERYONE & ~left); leave(h) }
-  :: atomic { /* A helper that has drained starts again, with or without its folder. */
-       left != 0 && restarts < RESTARTS -> restarts++; pick(h, left); left = without(left, h);
-       for (e : 0 .. EPOCHS - 1) { may = may || copy(e, h).standing == RETIRED && !is_stored(e) && size(names[e]) <= 2 * borne(e) }
-       may = may || has(DRAWN, h);
-       if /* Only a bad disk brings a drawn id back empty. Beside a vacancy, a tombstone deleted too early counts as one. */
-       :: may = 0; restart(h, same_disk, 0)
-       :: !may || bad_disks < BAD_DISKS -> bad_disks = bad_disks + may; may = 0; restart(h, wiped_disk, 0)
-       fi
+  :: atomic { /* A helper that has drained starts again, with or without its folder, and with another number. */
+       left != 0 && restarts < RESTARTS -> restarts++; pick(h, left); left = without(left, h); i = h;
+       if :: restart(h, same_disk, 0) :: restart(h, wiped_disk, 0) fi;
+       for (e : 0 .. EPOCHS - 1) {
+         if
+         :: has(names[e], i) && copy(e, i).standing == NONE && keeps(NEW_FOLDER_IS_NO_MEMBER) -> copy(e, i).standing = FORMER
+         :: else
+         fi
+       }
+       e = 0; i = 0
      }
   :: atomic { /* A copy goes. The tombstone that it was until then could only turn a driver away. */
        discards < DISCARDS -> pick(e, only(EPOCHS) - 1); pick(h, EVERYONE & ~left);

@@ -1,5 +1,6 @@
 /* One epoch whose members are destroyed and forgotten, in any number and at any moment, while two drivers look for its
- * successor. Follows Handover and lost_a_quorum. epochs.pml has everything that a minority's faults can do. */
+ * successor. News of one that the members have chosen may come at any later time, and its own members then save
+ * blocks. Follows Handover and seek_successor. epochs.pml has everything that a minority's faults can do. */
 #include "promises.pml"
 
 #define HEARS_EVERY_SURVIVOR 1
@@ -7,6 +8,9 @@
 #define READ_STORE 3
 #define NUMBERED_FAR_AHEAD 4
 #define STORE_JUDGES 5
+#define ASKS_EVERY_HELPER 6
+#define OFFERS_ARE_DISTRUSTED 7
+#define LINKS_COMPETE 8
 
 #ifndef VOTES /* 0: the ledger is empty. */
 #define VOTES 1
@@ -19,32 +23,34 @@ byte forgotten, voters; /* Of one block. */
 byte round[MEMBER_COUNT], accepted_round[MEMBER_COUNT], accepted[MEMBER_COUNT];
 
 /* Successors, each named by the driver that made it. */
-byte number[3], acceptors[3];
+byte number[3];
 byte has_vote, forced, decided;
-byte link[3]; /* In the store, by number. */
+byte known, distrusted, saving; /* By living helpers, which are one here. */
+byte link;                      /* In the store, under the next number. */
+bit has_later_link;
 
 #define is_lost (size(lost) >= MAJORITY)
 #define suffices(set) (size(set) >= MAJORITY || ((set) | lost) == MEMBERS || drops(HEARS_EVERY_SURVIVOR) && is_lost)
 #define rival (3 - e)
 
-inline stop() { h = 0; e = 0; heard = 0; promisers = 0; lost = 0; latest = 0; was_stored = 0; goto done }
+inline stop() { h = 0; e = 0; heard = 0; promisers = 0; lost = 0; latest = 0; goto done }
 
 /* What a forced successor gives up is only what the forgotten alone knew. */
 inline decide() {
   if
   :: has(forced, e) ->
      promise(P1_saved, (voters & ~forgotten) == 0 || has(has_vote, e));
-     promise(P1_saved, !was_stored);
-     promise(P1_saved, !has(decided & ~forced, rival) || (acceptors[rival] & ~forgotten) == 0)
+     promise(P1_saved, saving == 0)
   :: else -> promise(P1_saved, size(voters) < MAJORITY || has(has_vote, e))
   fi;
-  promise(P2_right, forced == 0 || !has(decided, rival) || number[rival] != number[e]);
-  decided = decided | only(e); acceptors[e] = heard
+  promise(P2_right, !has(decided, rival) || number[rival] != number[e]);
+  decided = decided | only(e)
 }
+
+inline save(e) { promise(P1_saved, (decided & forced) == 0); saving = saving | only(e); e = 0 }
 
 proctype driver(byte me) {
   byte h, e, heard, promisers, lost, latest;
-  bit was_stored;
   do
   :: atomic {
        pick(h, MEMBERS & ~heard & ~lost);
@@ -59,9 +65,17 @@ proctype driver(byte me) {
        if :: suffices(heard) -> break :: else fi
      }
   od;
+  atomic { /* seek_successor */
+    if
+    :: is_lost && keeps(ASKS_EVERY_HELPER) ->
+       if :: known != 0 -> stop() :: else fi;
+       distrusted = keeps(OFFERS_ARE_DISTRUSTED)
+    :: else
+    fi
+  }
   atomic { /* Handover::prove_head and make_offer */
-    was_stored = is_lost && link[NEXT] != 0;
-    if :: was_stored && keeps(READ_STORE) -> stop() :: else fi;
+    if :: is_lost && (link != 0 || has_later_link) && keeps(READ_STORE) -> stop() :: else fi;
+    if :: is_lost && !has(forced, e) -> e = 0 :: else fi;
     if
     :: e == 0 ->
        e = me; has_vote = has_vote | ((voters & heard) != 0) << e;
@@ -83,7 +97,7 @@ proctype driver(byte me) {
        suffices(heard) ->
        if
        :: !has(forced, e) -> decide()
-       :: has(forced, e) && (link[number[e]] == 0 || drops(STORE_JUDGES)) -> link[number[e]] = e; decide()
+       :: has(forced, e) && (link == 0 || drops(STORE_JUDGES)) -> link = e; decide()
        :: else
        fi;
        stop()
@@ -97,7 +111,15 @@ active proctype world() {
   byte h;
   do
   :: atomic { forgotten != MEMBERS -> forgotten = 2 * forgotten + 1 } /* Members are alike. */
-  :: atomic { link[NEXT] == 0 && (decided & ~forced) != 0 -> pick(h, decided & ~forced); link[NEXT] = h; h = 0 }
+  :: atomic { (decided & ~forced) != 0 -> known = decided & ~forced }
+  :: atomic { known != 0 && link == 0 -> pick(h, known); link = h; h = 0 }
+  :: atomic { known != 0 && !distrusted -> pick(h, known); save(h) }
+  :: atomic { /* Distrusted members hand it over, which takes the store. */
+       known != 0 && (link == 0 || has(known, link)) -> pick(h, known);
+       if :: keeps(LINKS_COMPETE) -> link = h :: else fi;
+       save(h)
+     }
+  :: atomic { saving != 0 -> has_later_link = 1; known = 0 } /* It is parked, and leaves the helpers. */
   od
 }
 

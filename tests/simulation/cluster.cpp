@@ -62,6 +62,16 @@ void Cluster::start(Host& host, const Address& at) {
   if (!at.empty()) host.config.address = at;
   world_.scheduler.trace("{} starts at {}", host.site.name, host.config.address);
   host.config.feed.seeds = seeds();
+  LedgerOptions& ledger = host.config.ledger;
+  const auto renew_folder_id = [&ledger, number = host.lives.size() + 1] {
+    ledger.folder_id = std::max<uint64_t>(ledger.folder_id, number + 1);
+    return Result<>();
+  };
+  ledger.renew_folder_id = renew_folder_id;
+  if (host.lives.empty() || host.state == Host::State::kDrained) {
+    ledger.folder_id = host.lives.size() + 1;
+    ledger.renew_folder_id = nullptr;
+  }
   host.site.powered = true;
   host.state = Host::State::kServing;
   host.lives.emplace_back(world_, host);

@@ -107,9 +107,8 @@ Task<> play_etcd_outage(Scene& scene) {
 Task<> play_blackout(Scene& scene) {
   const RunId run{"steady", "0"};
   Ending ending(scene);
-  const bool ids_are_drawn = scene.cluster.limits().ledger.id_is_drawn = scene.random.chance(0.5);
   co_await start_steady_run(scene, run);
-  if (ids_are_drawn && scene.random.chance(0.5)) {
+  if (scene.random.chance(0.4)) {
     co_await drain_beside_a_dead_member(scene, run);
   } else {
     co_await drain_without_services(scene, run);

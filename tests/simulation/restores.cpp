@@ -66,7 +66,6 @@ Task<> play_restores(Scene& scene) {
   scene.answers.allows_doubt = true;
   scene.answers.most_stall = 1h;
   if (scene.random.chance(0.5)) scene.cluster.limits().ledger.idle_time = scene.random.around(300ms, 3s);
-  scene.cluster.limits().ledger.id_is_drawn = scene.random.chance(0.5);  // No drainer comes back here.
   std::vector<Etcd::Backup> backups{scene.world.etcd.back_up()};
   for (uint64_t left = scene.random.from_to(3, 7); left > 0; --left) scene.cluster.add();
   for (const RunId& run : runs) add_job(scene, run);

@@ -58,7 +58,6 @@ Task<> play_swings(Scene& scene, Aim& aim) {
   if (random.chance(0.5)) scene.history.least_striped_bytes = 0;
   scene.seating = {.ranks_on_a_machine = kRanks, .sharing = 1};
   scene.cluster.limits().ledger.idle_time = 10min;
-  scene.cluster.limits().ledger.id_is_drawn = true;
   scene.cluster.limits().staging_bytes = HelperConfig().staging_bytes;
   size_t domains = 0;
   for (size_t left = domains_to_bear(scene.failures) + random.from_to(2, 6); left > 0; --left)

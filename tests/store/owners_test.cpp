@@ -1,6 +1,7 @@
 #include "common/store/owners.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 
@@ -34,6 +35,18 @@ TEST_F(OwnersTest, AFolderThatAnyWriteMakesAgainIsShut) {
   EXPECT_FALSE(is_open("jet"));
   ASSERT_TRUE(store->put(".removed/1/jet/0/steps/0/late.pack", {}));
   EXPECT_FALSE(is_open(".removed/1"));
+}
+
+TEST_F(OwnersTest, AChainIsOpenOnlyToAGroupThatWritesTheStore) {
+  using std::filesystem::perms;
+  const mode_t usual = ::umask(S_IWOTH);
+  EXPECT_TRUE(store->put(".ledgers/1/link", {}));
+  std::filesystem::permissions(path / ".ledgers", perms::group_write, std::filesystem::perm_options::remove);
+  EXPECT_TRUE(store->put(".ledgers/2/link", {}));
+  ::umask(usual);
+  EXPECT_EQ(std::filesystem::status(path / ".ledgers/1").permissions() & perms::all,
+            perms::owner_all | perms::group_all);
+  EXPECT_FALSE(is_open(".ledgers/2"));
 }
 
 TEST_F(OwnersTest, TheNextOpenerFinishesForOneThatDied) {

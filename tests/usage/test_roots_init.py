@@ -64,3 +64,28 @@ def test_a_user_opens_runs_after_root_has_set_up_the_pool_and_her_expiry(made_by
     opened = made_by_root.machine.run(*opening, "next", 10, check=False)
     assert "Permission denied" not in opened.stderr, opened.stderr
     assert opened.returncode == 0, opened.stderr
+
+
+SAVE_A_BLOCK = """
+import numpy, sys, tidepool
+with tidepool.connect(sys.argv[1], open_timeout=20) as pool:
+    sim = pool.open("jet", "r", fields={"f": tidepool.Field((16,), "uint32", 2)})
+    block = int(sys.argv[2])
+    sim.put(0, "f", block, (8 * block,), numpy.arange(8, dtype="uint32"))
+    sim.flush(20)
+"""
+
+
+def test_pools_of_two_accounts_that_share_a_group_pass_a_run_on(make_machine):
+    machine = Centre(make_machine("centre", "")).machine
+    machine.shell("install -d -m 2775 -g climate /mnt/both /mnt/both/store")
+    for block, account in enumerate(["ann", "bo"]):
+        command = ["setpriv", "--reuid", account, "--regid", account, "--groups", "climate",
+                   "env", "-C", "/", "-u", "TMPDIR", "/mnt/tidepool"]
+        pool = f"/mnt/both/{account}"
+        machine.run(*command, "up", pool, "--helpers", 3, "--store", "/mnt/both/store", umask=0o002)
+        try:
+            machine.run(sys.executable, "-c", SAVE_A_BLOCK, f"{pool}/pool.toml", block)
+        finally:
+            machine.run(*command, "down", pool, umask=0o002)
+    machine.run(TIDEPOOL, "show", "/mnt/both/store", "jet", "--step", 0)

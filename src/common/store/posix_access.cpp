@@ -41,7 +41,12 @@ SystemResult<bool> is_marked_private(const Descriptor& root, const std::string& 
 }
 
 SystemResult<mode_t> mode_for_folder(const Descriptor& root, const std::string& folder) {
-  if (is_for_helpers_only(folder_of(folder)) && folder_of(folder) == top_folder(folder)) return S_IRWXU;
+  if (is_for_helpers_only(folder_of(folder)) && folder_of(folder) == top_folder(folder)) {
+    // A group that may write there, as the accounts of two pools do, could put its own folder in this one's
+    // place.
+    const bool is_shared = (mode_of(root, folder_of(folder)) & (S_IWGRP | S_ISVTX)) == S_IWGRP;
+    return is_shared ? S_IRWXU | S_IRWXG : S_IRWXU;
+  }
   if (folder.starts_with('.') || folder != top_folder(folder)) return ACCESSPERMS;
   return is_marked_private(root, folder).map([](bool is_private) -> mode_t {
     return is_private ? kUnfinishedMode : ACCESSPERMS;

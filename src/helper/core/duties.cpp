@@ -51,7 +51,7 @@ bool Duties::stands_by_for(const RunEntry& run) const {
   return ring[pick % ring.size()]->identity.incarnation == node_.self.incarnation;
 }
 
-bool Duties::pool_stops() const { return node_.draining() && !has_a_quorum(node_.directory); }
+bool Duties::pool_stops() const { return node_.draining() && !has_a_fit_quorum(node_.directory); }
 
 // Its driver may have died, and only a decision frees its holder.
 bool Duties::has_offer(const RunId& id) const {
@@ -84,7 +84,8 @@ std::optional<Duty> Duties::to_move_as_member(const RunEntry& run, int64_t posit
   const Duration copying = time_to_copy(member.get());
   if (!member || member->standing() != Standing::kIntact)
     return members_.recovered() ? std::optional(Duty{copying}) : std::nullopt;
-  const bool cannot_stay = node_.draining() || member->ailing() || members_.may_have_lost(*member);
+  const bool cannot_stay =
+      node_.draining() || member->ailing() || members_.may_have_lost(*member) || members_.is_on_reserve();
   const bool lacks_one = lacks_a_member(node_.directory, run);
   // If nobody wants a sealed ledger, it is most likely being parked, which takes as long as the store does.
   if (member->acceptor().sealed() &&

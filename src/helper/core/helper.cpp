@@ -10,6 +10,7 @@
 #include "helper/core/membership.hpp"
 #include "helper/core/news_desk.hpp"
 #include "helper/core/operator_desk.hpp"
+#include "helper/core/runs_at_start.hpp"
 #include "helper/core/service_check.hpp"
 #include "helper/core/user_reports.hpp"
 #include "helper/core/writers_desk.hpp"
@@ -23,8 +24,9 @@ class Helper::Parts {
   Parts(HelperConfig config, const HelperEnv& env)
       : network_(env.network),
         workers_(env.workers, env.store),
-        node_({config.id, Incarnation{env.loop.random()}, config.address, config.domain}, env.loop,
-              env.network, env.kv, workers_, workers_.gate(), std::move(config.pool)),
+        node_({config.id, Incarnation{env.loop.random()}, config.address, config.domain,
+               config.ledger.folder_id},
+              env.loop, env.network, env.kv, workers_, workers_.gate(), std::move(config.pool)),
         proof_(node_, workers_, config.store_location),
         members_(node_, env.votes),
         proposer_(node_),
@@ -50,7 +52,8 @@ class Helper::Parts {
         writers_desk_(node_, members_, elders_, looks_, opener_),
         feed_(node_, env.kv, config.feed),
         membership_(node_, env.kv, proof_, config.failures, config.pid, std::move(config.dir),
-                    config.staging_bytes) {
+                    config.staging_bytes, std::bind_front(&Members::takes_no_votes, &members_)) {
+    membership_.on_copy_astray = config.feed.on_gone_back;
     node_.on_written(std::bind_front(&Feed::note_written, &feed_));
     node_.directory.observe([this] {
       for (const RunId& id : node_.directory.changed_runs())
@@ -171,13 +174,17 @@ class Helper::Parts {
                       "folders, end the other helper, and drain first this folder and then that one",
                       node_.self.id)};
     }
-    if (depot_.has_unread_records()) {
+    bool may_hide_records = depot_.has_unread_records();
+    if (may_hide_records) may_hide_records = !(co_await runs_at_start_.are_finished());
+    if (may_hide_records) {
       refusal_ = {Code::kUnavailable,
                   "some records could not be read at the start, and may be the only copies of saved blocks. "
-                  "Keep the folder, and start a helper in it again. If that does not help, see 'A lost "
-                  "helper' in docs/troubleshooting.md"};
+                  "Keep the folder, and start a helper in it again. It can drain once the runs that are "
+                  "open or have unpublished blocks are finished; see 'A lost helper' in "
+                  "docs/troubleshooting.md"};
     }
     members_.close();
+    if (!refusal_ && !membership_.displaced()) co_await keeper_.note_drained();
     co_await membership_.leave();
     node_.count("drained");
     node_.loop.post(std::move(done));
@@ -197,6 +204,7 @@ class Helper::Parts {
   Analyst analyst_;
   Assembler assembler_;
   Keeper keeper_;
+  RunsAtStart runs_at_start_{node_, [this] { return depot_.has_unread_records(); }};
   Elders elders_{node_};
   RunLooks looks_{node_};
   Opener opener_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "helper/ledger/chain.hpp"
+#include "helper/ledger/drained_marks.hpp"
 #include "helper/ledger/earlier_copies.hpp"
 #include "helper/ledger/look_up.hpp"
 #include "helper/ledger/placement.hpp"
@@ -16,6 +17,7 @@ constexpr Duration kReviewPause = 10ms;
 constexpr Duration kTargetPatience = 150ms;
 constexpr Duration kPauseAfterSuccess = 1s;
 constexpr Duration kLongestDutyPause = 2s;
+constexpr Duration kMarkingTime = 500ms;  // A drain does not depend on the store.
 constexpr Duration kWishTime = 5s;
 constexpr Duration kSendingTime = 1s;  // A run counts as sending for this long after a vote.
 constexpr size_t kUrgentMoves = 32;
@@ -108,19 +110,24 @@ bool Keeper::is_of_no_use(const Member& copy) const {
 
 const char* Keeper::drain_obstacle() const {
   Copies needed = members_.all();
-  std::erase_if(needed, [this](auto& copy) {
-    return may_leave_behind(node_, *copy, options_.id_is_drawn) || is_of_no_use(*copy);
-  });
-  if (std::ranges::any_of(needed, [this](const auto& copy) { return awaits_silent_fellow(node_, *copy); })) {
-    return "neither the store nor a silent helper has heard that a ledger has moved; bring either back, or "
-           "declare the helper lost with `tidepool forget`";
-  }
+  std::erase_if(needed, [this](auto& copy) { return may_leave_behind(*copy) || is_of_no_use(*copy); });
   const bool has_a_part = std::ranges::any_of(node_.directory.runs(), [this](const auto& item) {
     if (std::ranges::any_of(members_.of_run(item.first), [this](auto& copy) { return is_of_no_use(*copy); }))
       return false;
-    return item.second->ledger.position_of(node_.self.id) || duty(item.first, Chore::kPost);
+    return item.second->ledger.has_folder_of(node_.self) || duty(item.first, Chore::kPost);
   });
   return has_a_part || !needed.empty() || !knows_own_ledgers_ ? "it has ledgers to hand over" : nullptr;
+}
+
+// It may have lost all trace of a ledger, whose other members would otherwise wait for its answer.
+Task<> Keeper::note_drained() {
+  const auto is_stored = [](const auto& copy) { return copy->life().is_over() && copy->notes().recorded; };
+  if (!options_.renew_folder_id || !std::ranges::all_of(members_.all(), is_stored)) co_return;
+  const auto marking = node_.in_store(
+      Lane::kControl, [renew = options_.renew_folder_id, pool = node_.pool, self = node_.self](Store& store) {
+        return renew().and_then([&] { return mark_drained(store, pool, self); });
+      });
+  co_await marking.within(kMarkingTime);
 }
 
 void Keeper::review_soon(const RunId& run) {

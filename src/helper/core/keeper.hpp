@@ -23,6 +23,8 @@ class Keeper {
   void drain();
   // How ledgers still depend on this helper, or null.
   [[nodiscard]] const char* drain_obstacle() const;
+  // Call it last in a drain, once the helper takes no copy any more.
+  Task<> note_drained();
 
  private:
   struct Wishes {

@@ -8,6 +8,7 @@ namespace tp {
 namespace {
 
 constexpr Duration kJoinPause = 300ms;
+constexpr int kMostUnseenAnswers = 3;  // Each is awaited for about 3 s.
 constexpr Duration kLongestWatchLag = 3s;
 
 HelperState wanted_state(const Node& node) {
@@ -30,7 +31,7 @@ Instant retry_after(Loop& loop, const Result<KvOutcome>& outcome) {
 }  // namespace
 
 Membership::Membership(Node& node, Kv& kv, StoreProof& proof, FailureSetting known, int64_t pid,
-                       std::string dir, uint64_t staging_bytes)
+                       std::string dir, uint64_t staging_bytes, std::function<bool()> takes_no_votes)
     : node_(node),
       proof_(proof),
       known_(known),
@@ -45,6 +46,17 @@ Membership::Membership(Node& node, Kv& kv, StoreProof& proof, FailureSetting kno
   proof_.observe([this] { changed_.ring(); });
   kv.hold(keys::alive(node_.self.incarnation), node_.self.id);
   scope_.spawn(maintain());
+  scope_.spawn(watch_disk(std::move(takes_no_votes)));
+}
+
+// Every helper hears of a changed entry, so it takes two looks that agree.
+Task<> Membership::watch_disk(std::function<bool()> takes_no_votes) {
+  constexpr Duration kPeriod = 1s;
+  for (bool last = false;;) {
+    co_await sleep(node_.loop, kPeriod);
+    const bool now = takes_no_votes();
+    if (std::exchange(last, now) == now && std::exchange(takes_no_votes_, now) != now) changed_.ring();
+  }
 }
 
 bool Membership::in_effect() const {
@@ -53,7 +65,8 @@ bool Membership::in_effect() const {
 }
 
 bool Membership::is_up_to_date() const {
-  return in_effect() && node_.directory.helper(node_.self.incarnation)->anchor == proof_.anchor();
+  const HelperEntry* entry = node_.directory.helper(node_.self.incarnation);
+  return in_effect() && entry->anchor == proof_.anchor() && entry->takes_no_votes == takes_no_votes_;
 }
 
 // Before it joins, so that no sender has a view of it that asks for too few copies.
@@ -72,6 +85,7 @@ Task<> Membership::restore_failures() {
 Task<> Membership::maintain() {
   co_await restore_failures();
   bool has_waited = false;
+  int unseen = 0;  // Answers in a row.
   while (!leaving_) {
     if (!node_.directory.loaded() || is_up_to_date() || pool_is_foreign()) {
       co_await changed_;
@@ -102,6 +116,7 @@ Task<> Membership::maintain() {
     HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified(), kWireVersion};
     entry.anchor = proof_.anchor();
     entry.staging_bytes = staging_bytes_;
+    entry.takes_no_votes = takes_no_votes_;
     if (entry.anchor != Incarnation{}) {
       entry.store = proof_.store();
       entry.store_location = proof_.location();
@@ -114,6 +129,8 @@ Task<> Membership::maintain() {
     const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
     const Instant retry = retry_after(node_.loop, outcome);
     while (node_.loop.now() < retry && modified() == entry.modified) co_await changed_.until(retry);
+    unseen = outcome && !joined_ && modified() == entry.modified ? unseen + 1 : 0;
+    if (unseen == kMostUnseenAnswers) on_copy_astray();
   }
 }
 
@@ -142,7 +159,7 @@ Task<> Membership::leave() {
   // It holds nothing now, so if etcd stays away the entry is only clutter.
   for (int tries = 0; tries < 3 && !displaced_; ++tries) {
     const Revision known = modified();
-    const KvTransaction removal{{{key, known}}, {}, {key}};
+    const KvTransaction removal = removal_of(key, known);
     const Result<KvOutcome> outcome = co_await node_.transact(removal);
     if (outcome && outcome->won) break;
     // A write of its own may have been under way. The watch brings that, and may lag.

@@ -9,7 +9,7 @@ class Membership {
  public:
   // `known` is the setting as of its start, which it gives etcd if that has an earlier one.
   Membership(Node& node, Kv& kv, StoreProof& proof, FailureSetting known, int64_t pid, std::string dir,
-             uint64_t staging_bytes);
+             uint64_t staging_bytes, std::function<bool()> takes_no_votes);
 
   // True once etcd shows this incarnation in the state that node.draining() calls for.
   [[nodiscard]] bool in_effect() const;
@@ -19,10 +19,14 @@ class Membership {
   // Call it when the node is draining.
   void update() { changed_.ring(); }
   Task<> leave();
+  // Runs if etcd takes its requests to join, and its copy of etcd never shows that. A helper that starts
+  // during a restore may have got the copy from one that had yet to notice.
+  std::function<void()> on_copy_astray = [] {};
 
  private:
   Task<> maintain();
   Task<> restore_failures();
+  Task<> watch_disk(std::function<bool()> takes_no_votes);
   [[nodiscard]] bool is_up_to_date() const;
   [[nodiscard]] bool is_of_another_folder(const HelperEntry& entry) const;
   [[nodiscard]] bool pool_is_foreign() const;
@@ -34,6 +38,7 @@ class Membership {
   int64_t pid_;
   std::string dir_;
   uint64_t staging_bytes_;
+  bool takes_no_votes_ = false;
   bool asked_to_join_ = false;
   std::optional<Revision> joined_;  // That of its latest entry.
   bool displaced_ = false;

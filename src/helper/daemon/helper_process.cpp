@@ -14,6 +14,7 @@
 #include "common/base/memory_reserve.hpp"
 #include "common/env/wire_version.hpp"
 #include "common/net/event_loop.hpp"
+#include "common/pool/private_file.hpp"
 #include "helper/daemon/addresses.hpp"
 #include "helper/daemon/append_desk.hpp"
 #include "helper/daemon/folder_writes.hpp"
@@ -25,6 +26,7 @@
 #include "helper/daemon/stop_signals.hpp"
 #include "helper/disk/segment_journal.hpp"
 #include "helper/setup/allegiance.hpp"
+#include "helper/setup/folder_id.hpp"
 #include "helper/setup/helper_folder.hpp"
 #include "helper/setup/services.hpp"
 #include "helper/upgrade/upgrade_chore.hpp"
@@ -59,20 +61,17 @@ constexpr size_t kDrawnDigits = 10;
 
 HelperId draw_id() { return host_name() + "-" + key_to_hex(random_key()).substr(0, kDrawnDigits); }
 
-// A folder may also remember an id that an earlier start was given.
-bool has_drawn_form(const HelperId& id) {
-  const size_t dash = id.find_last_not_of("0123456789abcdef");
-  return dash != std::string::npos && id[dash] == '-' && id.size() == dash + 1 + kDrawnDigits;
-}
-
 // Makes the folder this process's own, and fills in all of the configuration but the address.
 Result<> take_identity(HelperConfig& config) {
   config.dir = fs::weakly_canonical(fs::absolute(config.dir));
   config.pid = getpid();
   if (config.domain.empty()) config.domain = host_name();
-  return claim_helper_folder(config.dir, config.id, draw_id()).map([&](const HelperId& id) {
-    config.ledger.id_is_drawn = config.id.empty() && has_drawn_form(id);
+  if (!read_small_file(fs::path(config.dir) / kFolderIdFile).value_or("").empty() ||
+      read_helper_id(config.dir))
+    config.ledger.renew_folder_id = std::bind_front(renew_folder_id, config.dir);
+  return claim_helper_folder(config.dir, config.id, draw_id()).and_then([&](const HelperId& id) {
     config.id = id;
+    return settle_folder_id(config.dir, true).map([&](uint64_t number) { config.ledger.folder_id = number; });
   });
 }
 
@@ -188,6 +187,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   std::signal(SIGALRM, [](int /*signal*/) { std::_Exit(0); });
   alarm(10);
   writes.wait();
+  std::ignore = renew_folder_id(config.dir);  // For its link elsewhere. A start here does it again.
   announce_phase(config.dir, HelperPhase::kDrained);
   spdlog::info("drained; {} may be deleted", config.dir);
   if (const std::optional<Error> refusal = store.refusal()) return fail(*refusal);
@@ -232,16 +232,14 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
                            std::min(kRecordSegmentBytes, config.staging_bytes / kLeastSegments));
   if (!records) return fail(records.error());
   const auto votes =
-      open_segment_journal(*loop, fs::path(config.dir) / "votes", kVoteSegmentBytes, Reserve::kForNextStart);
+      open_segment_journal(*loop, fs::path(config.dir) / "votes", kVoteSegmentBytes, Reserve::kForAFullDisk);
   if (!votes) return fail(votes.error());
   const Result<std::unique_ptr<Network>> network =
       listen(*loop, pool, {options.listen, config.address, options.interface}, config.address);
   if (!network) return fail(network.error());
   EtcdConfig etcd = etcd_config(pool);
   // Only a new incarnation weighs its disk against etcd.
-  etcd.on_gone_back = [] {
-    restart_process("etcd has been emptied or restored, or compacted past what this helper knows");
-  };
+  etcd.on_gone_back = config.feed.on_gone_back = [] { restart_process("etcd has been emptied or restored"); };
   const std::unique_ptr<Kv> kv = open_etcd(*loop, std::move(etcd));
   std::unique_ptr<Workers> workers = loop->workers();
   // Each lane gets a thread now, before a burst in another can take the last that the system allows.

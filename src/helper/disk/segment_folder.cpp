@@ -14,7 +14,7 @@ namespace fs = std::filesystem;
 
 namespace {
 
-constexpr const char* kReserveName = ".reserve";
+constexpr std::array kReserveNames{".reserve", ".reserve-2"};
 // Smaller entries share pages, which the cache then reads once.
 constexpr uint64_t kLeastDirectBytes = uint64_t{64} << 10;
 
@@ -210,13 +210,15 @@ void SegmentFolder::remove(Salt segment) const {
   ::unlinkat(folder_->number(), segment_name(segment).c_str(), 0);
 }
 
-bool SegmentFolder::make_reserve(uint64_t bytes) const {
-  const auto file = Descriptor::open(folder_->number(), kReserveName, O_RDWR | O_CREAT | O_NOFOLLOW);
+bool SegmentFolder::make_reserve(size_t which, uint64_t bytes) const {
+  const auto file =
+      Descriptor::open(folder_->number(), kReserveNames.at(which), O_RDWR | O_CREAT | O_NOFOLLOW);
   return file && ::posix_fallocate(file->number(), 0, static_cast<off_t>(bytes)) == 0;
 }
 
-bool SegmentFolder::take_reserve(Salt segment) const {
-  return ::renameat(folder_->number(), kReserveName, folder_->number(), segment_name(segment).c_str()) == 0;
+bool SegmentFolder::take_reserve(size_t which, Salt segment) const {
+  return ::renameat(folder_->number(), kReserveNames.at(which), folder_->number(),
+                    segment_name(segment).c_str()) == 0;
 }
 
 tl::unexpected<Error> SegmentFolder::failure(std::string_view action, Salt segment,

@@ -27,9 +27,9 @@ class SegmentFolder {
   [[nodiscard]] Result<> try_writing(Salt unused, uint64_t segment_bytes) const;
   [[nodiscard]] Result<> verify(const Place& place) const;
   void remove(Salt segment) const;
-  // The reserve is a file of zeros, which can become a segment. Both give false if they fail.
-  [[nodiscard]] bool make_reserve(uint64_t bytes) const;
-  [[nodiscard]] bool take_reserve(Salt segment) const;
+  // Each of two reserves is a file of zeros, which can become a segment. These give false if they fail.
+  [[nodiscard]] bool make_reserve(size_t which, uint64_t bytes) const;
+  [[nodiscard]] bool take_reserve(size_t which, Salt segment) const;
   // What is free beyond an eighth of the file system, or beyond 256 MiB if that is less.
   [[nodiscard]] uint64_t room() const;
   // A segment's room comes back only once all its records are in the store, which may share the disk. So what

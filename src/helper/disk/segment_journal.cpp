@@ -96,6 +96,10 @@ class SegmentJournal final : public Journal {
  private:
   void examine(Result<> (SegmentFolder::*how)(const Place&) const, EntryId entry,
                std::function<void(Result<>)> done);
+  // One is taken whenever the disk is full, and the other only by the first write after a start.
+  static constexpr size_t kForNextStart = 0;
+  static constexpr size_t kAtWork = 1;
+  [[nodiscard]] bool make_reserves() const;
   // With the mutex held.
   void wake_writer();
   // On the writer's thread.
@@ -136,7 +140,8 @@ class SegmentJournal final : public Journal {
   std::shared_ptr<Round> round_ = std::make_shared<Round>();
   Generation generation_ = 0;
   uint64_t bytes_since_look_ = 0;
-  bool may_take_reserve_ = false;  // Until its first write has succeeded.
+  bool has_reserves_ = false;
+  bool has_written_ = false;
   bool has_found_no_room_ = false;
 
   Crew syncers_{"tp-journal-sync", 8, Crew::Started()};
@@ -181,10 +186,15 @@ Result<> SegmentJournal::recover(Reserve reserve) {
     catalog_.note_final_size(segment, file_bytes.at(segment));
     if (!unreadable_.contains(segment)) catalog_.let_go(segment);
   }
-  may_take_reserve_ = reserve == Reserve::kForNextStart && folder_.make_reserve(segment_bytes_);
+  has_reserves_ = reserve == Reserve::kForAFullDisk;
+  if (has_reserves_) std::ignore = make_reserves();
   room_ = folder_.room();
   opened_ = true;
   return {};
+}
+
+bool SegmentJournal::make_reserves() const {
+  return folder_.make_reserve(kForNextStart, segment_bytes_) && folder_.make_reserve(kAtWork, segment_bytes_);
 }
 
 uint64_t SegmentJournal::room_on_disk() {
@@ -244,9 +254,9 @@ void SegmentJournal::write_next_group() {
     segment_.reset();
     has_found_no_room_ = written.error().value() == ENOSPC || written.error().value() == EDQUOT;
   } else if (segment_) {
-    may_take_reserve_ = false;
+    has_written_ = true;
   }
-  if (is_on_reserve_) is_on_reserve_ = !folder_.make_reserve(segment_bytes_);
+  if (is_on_reserve_ && !has_found_no_room_) is_on_reserve_ = !make_reserves();
   for (Append& append : group) {
     waiting_bytes_ -= append.size;
     bytes_since_look_ += append.size;
@@ -299,8 +309,11 @@ SystemResult<> SegmentJournal::make_room(uint64_t size) {
   }
   const std::optional<Salt> spare = catalog_.take_spare();
   segment_ = std::make_shared<OpenSegment>(catalog_, spare ? *spare : random_salt());
-  if (has_found_no_room_ && std::exchange(may_take_reserve_, false))
-    is_on_reserve_ = folder_.take_reserve(segment_->salt);
+  if (std::exchange(has_found_no_room_, false) && has_reserves_) {
+    is_on_reserve_ = true;
+    std::ignore = folder_.take_reserve(kAtWork, segment_->salt) ||
+                  (!has_written_ && folder_.take_reserve(kForNextStart, segment_->salt));
+  }
   if (size > segment_bytes_) catalog_.condemn(segment_->salt);  // Too large to keep as a spare.
   return SegmentWriter::open(folder_.descriptor(), segment_->salt, ++generation_, stage_)
       .map([this](SegmentWriter writer) {

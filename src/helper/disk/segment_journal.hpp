@@ -9,8 +9,8 @@
 
 namespace tp {
 
-// Room on the disk for a journal that starts when that is full.
-enum class Reserve : uint8_t { kNone, kForNextStart };
+// Room on the disk for a journal that finds it full, at work or at its next start.
+enum class Reserve : uint8_t { kNone, kForAFullDisk };
 
 // Creates or recovers the folder; blocks. `loop.post()` must be thread-safe. A larger entry than
 // `segment_bytes` gets a segment of its own.

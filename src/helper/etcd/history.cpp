@@ -85,20 +85,15 @@ Task<Result<std::optional<KvChange>>> History::read_past(std::string key, Revisi
 }
 
 // Others may have taken etcd's revision past the old one again.
-Task<Result<History::Past>> History::find_witness(Revision seen) {
+Task<Result<bool>> History::has_lost_witness() {
   const KvChange witness = witness_;
-  if (witness.modified != 0) {
-    const Result<Reply> reply = co_await read(witness.key);
-    if (!reply) co_return fail(reply.error());
-    Result<std::optional<KvChange>> row = first_key(*reply);
-    if (!(*row)->value || (*row)->modified > witness.modified)
-      row = co_await read_past(witness.key, witness.modified);
-    if (!row) co_return fail(row.error());
-    if (*row && !is_same(**row, witness)) co_return Past::kBroken;
-    if (*row && witness.modified >= seen) co_return Past::kIntact;
-  }
-  const Result<std::optional<KvChange>> last = co_await read_past(kMark, seen);
-  co_return last.map([](const auto& row) { return row ? Past::kIntact : Past::kCompacted; });
+  if (witness.modified == 0) co_return false;
+  const Result<Reply> reply = co_await read(witness.key);
+  if (!reply) co_return fail(reply.error());
+  Result<std::optional<KvChange>> row = first_key(*reply);
+  if (!(*row)->value || (*row)->modified > witness.modified)
+    row = co_await read_past(witness.key, witness.modified);
+  co_return row.map([&](const std::optional<KvChange>& then) { return then && !is_same(*then, witness); });
 }
 
 Task<bool> History::confirm(Revision seen) {
@@ -111,17 +106,17 @@ Task<bool> History::confirm(Revision seen) {
   const Result<Reply> reply = co_await reading;
   if (!reply) co_return false;
   Mark mark = mark_in(*reply);
-  Result<Past> past = Past::kBroken;
+  Result<bool> is_broken = true;
   if (reply->revision >= newest &&
       (known.id == 0 || (mark.id == known.id && mark.modified >= known.modified)))
-    past = co_await find_witness(seen);
-  if (!past) co_return false;
+    is_broken = co_await has_lost_witness();
+  if (!is_broken) co_return false;
   const bool has_word = known.id != 0 && mark.broken_ms > known.broken_ms && mark.broken_ms >= began_ms_;
-  if (*past == Past::kIntact && !has_word) {
+  if (!*is_broken && !has_word) {
     sure_ms_ = asked_ms;
     co_return true;
   }
-  if (*past == Past::kBroken && mark.broken_ms < sure_ms_) {
+  if (*is_broken && mark.broken_ms < sure_ms_) {
     mark.broken_ms = sure_ms_;
     const Result<Reply> told = co_await write(mark);
     if (!told || !told->succeeded) co_return false;

@@ -1,7 +1,7 @@
 // Notices that etcd has gone back in time: it was emptied, or restored from a backup. That breaks every
 // watch, so it looks before each new one. A client that notices leaves word in a mark, for those that
-// began before but had not seen enough to tell. A client whose last revision has been compacted cannot tell.
-// It takes etcd to have gone back, but leaves no word.
+// began before but had not seen enough to tell. What has been compacted proves nothing
+// here: the watch then lists again, and its user compares that with what it had.
 #pragma once
 
 #include "helper/etcd/gateway.hpp"
@@ -26,8 +26,6 @@ class History {
     MSGPACK_DEFINE(id, broken_ms)
   };
 
-  enum class Past : uint8_t { kIntact, kCompacted, kBroken };
-
   static Mark mark_in(const Reply& reply);
   Task<Result<Reply>> write(Mark mark);
   Task<> begin();
@@ -35,7 +33,7 @@ class History {
   void note_waking();
   Task<Result<Reply>> read(const std::string& key);
   Task<Result<std::optional<KvChange>>> read_past(std::string key, Revision revision);
-  Task<Result<Past>> find_witness(Revision seen);
+  Task<Result<bool>> has_lost_witness();
 
   Loop& loop_;
   Gateway& gateway_;

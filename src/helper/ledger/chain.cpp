@@ -131,9 +131,10 @@ Result<Epoch> head_without_folder(Store& store, const RunId& run) {
 Result<Epoch> bring_into_chain(Store& store, const RunEntry& run) {
   const Epoch& from = run.ledger;
   const ChainStore chain(store, run.declaration.id);
-  const Result<Epoch> head = chain.head();
-  if (!head || head->number >= from.number) return head.map([&](const Epoch& /*no_lower*/) { return from; });
-  if (!head->parked()) return chain.record(from).map([&] { return from; });
+  Result<Epoch> head = chain.head();
+  if (!head || is_of_later_era(*head, from)) return head;
+  if (head->number >= from.number) return from;
+  if (!head->parked()) return chain.decide(from);
   const Result<LedgerSnapshot> snapshot = find_snapshot(store, run.declaration.id, from.snapshot);
   if (!snapshot) return fail(snapshot.error());
   return (from.snapshot > 0 ? chain.keep_snapshot(from.snapshot, *snapshot) : Result<>())
@@ -273,7 +274,7 @@ Result<> record_epoch(Store& store, const RunId& run, const Epoch& epoch) {
 
 Result<Epoch> create_epoch(Store& store, const RunEntry& run, const Epoch& next) {
   const RunId& id = run.declaration.id;
-  if (!run.ledger.parked()) return ChainStore(store, id).decide(next);
+  if (!run.ledger.parked()) return ChainStore(store, id).take_over(run.ledger, next);
   // The link is decided even if the folder leaves meanwhile.
   Result<Epoch> first = fail(removed_error(id));
   const Result<> written = RunFolder(store, id).write(layout::epoch(id, next.number), [&] {

@@ -35,6 +35,7 @@ Result<> ChainStore::record(const Epoch& link) const {
   const std::string key = link_key(link.number);
   const Result<Epoch> there = read_stored<Epoch>(store_, key, FileKind::kEpoch);
   if (there) return store_.sync(folder_);
+  if (there.error().code == Code::kNotFound) return decide(link).map([](const Epoch& /*first*/) {});
   if (!is_damage(there.error())) return fail(there.error());
   return store_.put(key, {wrap(FileKind::kEpoch, link)});
 }

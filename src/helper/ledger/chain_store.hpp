@@ -21,12 +21,12 @@ class ChainStore {
   // The highest link, which is durable, and at worst stale. Lower ones may be missing. Epoch 0 if there is
   // none.
   [[nodiscard]] Result<Epoch> head() const;
-  // For a link that members have decided. All who write it write the same.
+  // For a link that members have decided. One that was forced in its place stays, and outranks it.
   [[nodiscard]] Result<> record(const Epoch& link) const;
   // For a link that the store judges. Returns the one that counts.
   [[nodiscard]] Result<Epoch> decide(const Epoch& next) const;
-  // Makes `later`, which a folder has brought along, the successor of the parked `head`. It competes for the
-  // same key as any other successor. Returns the one that counts.
+  // Makes `later` the successor of `head`, whatever its number: a folder has brought it along, or it is
+  // forced. It competes for the same key as any other successor. Returns the one that counts.
   [[nodiscard]] Result<Epoch> take_over(const Epoch& head, const Epoch& later) const;
 
   // The first for a number stays.

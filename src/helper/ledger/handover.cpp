@@ -4,6 +4,7 @@
 
 #include "common/store/step_digests.hpp"
 #include "helper/ledger/chain.hpp"
+#include "helper/ledger/drained_marks.hpp"
 #include "helper/ledger/earlier_chains.hpp"
 #include "helper/ledger/look_up.hpp"
 #include "helper/ledger/placement.hpp"
@@ -15,6 +16,7 @@ namespace {
 constexpr int kMostBallots = 6;
 constexpr int kMostEarlyCopies =
     3;  // Each that fails leaves its pages with its targets, until an epoch is decided.
+constexpr Duration kMarkPatience = 2s;  // The members may be back before a store that hangs.
 constexpr Duration kBallotPause = 4ms;  // Doubled each time that a rival comes between.
 
 Result<MergedLedger> catch_up_with_number(Store& store, const RunRef& run, MergedLedger ledger) {
@@ -83,18 +85,25 @@ Task<Result<>> Handover::attempt() {
     if (bid_.offered) node_.count("handover_offered_again");
     const size_t page_votes = bid_.offered ? 0 : terms_.targets.page_votes;
     const std::set<size_t> copied = early_ ? early_->sources() : std::set<size_t>();
-    Sealed sealed = co_await seal_members(node_, run_, bid_.round, page_votes, copied);
+    Sealed sealed = co_await seal_members(node_, run_, bid_.round, page_votes, copied, bid_.drained);
     if (early_) early_->complete(sealed.states);
     bid_.round = sealed.next_round();
     if (sealed.later) {
       members_.learn(id_, *sealed.later);
       co_return Result<>();
     }
+    const Result<bool> is_widened = co_await widen(sealed);
+    if (!is_widened || is_overtaken()) co_return is_widened.map([](bool /*either*/) {});
+    if (*is_widened) continue;
     const Result<> proved = co_await prove_head(sealed);
     if (!proved || is_overtaken()) co_return proved;
 
-    std::optional<Epoch> next = accepted_successor(sealed.states);
+    std::optional<Epoch> next = accepted_successor(sealed.states, lost_a_quorum(from_, sealed.answered()));
     if (next) node_.count("handover_adopted_nominee");
+    if (bid_.offered && lost_a_quorum(from_, sealed.answered()) && !store_judges(from_, *bid_.offered)) {
+      bid_.offered.reset();
+      continue;
+    }
     if (!next && !bid_.offered) {
       Result<Epoch> offer = co_await make_offer(sealed);
       if (!offer) co_return fail(offer.error());
@@ -102,9 +111,10 @@ Task<Result<>> Handover::attempt() {
       bid_.offered = std::move(*offer);
     }
     if (!next) next = bid_.offered;
+    if (sealed.passes_on()) co_return co_await conclude(std::move(*next), true);
     if (!suffices(from_, sealed.promised())) continue;
     const bool is_accepted = co_await nominate(node_, run_, sealed, *next);
-    if (is_accepted) co_return co_await conclude(std::move(*next));
+    if (is_accepted) co_return co_await conclude(std::move(*next), false);
     node_.count("handover_lost");
   }
   co_return fail(Code::kUnavailable, "its members did not take the successor");
@@ -140,34 +150,74 @@ Task<Result<>> Handover::copy_chosen_votes() {
   co_return Result<>();
 }
 
+// True if the store can stand in for members that do not answer, so that the next seal may do better.
+Task<Result<bool>> Handover::widen(const Sealed& sealed) {
+  if (from_.parked()) co_return false;
+  const Standings standings = sealed.answered();
+  const size_t intact = std::ranges::count(standings, Standing::kIntact);
+  if (is_bare(from_) && !sealed.passes_on() && intact < from_.quorum()) {
+    // The silent may yet come back intact, so their say goes only to a store that is there.
+    Result<> is_there;
+    if (intact > 0) is_there = co_await look_up(node_, members_, id_);
+    if (is_there) bid_.round = std::max(bid_.round, kPassingRound);
+    co_return is_there.map([] { return true; });
+  }
+  bool has_found = false;
+  for (size_t i = 0; i < standings.size() && !sealed.shows_all(from_); ++i) {
+    const HelperEntry* now = entry_for_folder(node_.directory, from_.members[i]);
+    if (standings[i] || (now != nullptr && is_living(node_.directory, now->identity))) continue;
+    const auto reading = node_.in_store(Lane::kControl, has_drained, node_.pool, from_.members[i]);
+    const std::optional<Result<bool>> is_gone = co_await reading.within(kMarkPatience);
+    if (is_gone && is_gone->value_or(false)) has_found |= bid_.drained.insert(i).second;
+  }
+  if (has_found) node_.count("handover_without_drained_member");
+  co_return has_found;
+}
+
+Error Handover::why_it_waits(const Sealed& sealed) {
+  node_.count("handover_waits_for_member");
+  is_in_doubt_ = true;
+  size_t lacking = 0;
+  std::vector<HelperId> silent;
+  for (size_t i = 0; const std::optional<Standing>& standing : sealed.answered()) {
+    const Identity& member = from_.members[i];
+    if (const auto& state = sealed.states[i++]; state && state->may_lack_votes) {
+      return {Code::kUnavailable,
+              fmt::format("too few of its members answer with whole disks, and '{}' could not read all its "
+                          "votes; restart that helper once its disk reads",
+                          member.id)};
+    }
+    if (standing >= Standing::kWiped || entry_for_folder(node_.directory, member) == nullptr) ++lacking;
+    if (!standing || standing == Standing::kWiped) silent.push_back(member.id);
+  }
+  awaits_operator_ = lacking > from_.failures;
+  return {Code::kUnavailable,
+          fmt::format("too few of its members answer with their disks; bring back the folders of {}, or "
+                      "declare them lost with `tidepool forget`",
+                      fmt::join(silent, ", "))};
+}
+
 // Succeeds if the answers show all that the epoch has chosen, or if it has turned out not to be the last.
 Task<Result<>> Handover::prove_head(const Sealed& sealed) {
   if (from_.parked()) co_return Result<>();
-  if (!suffices(from_, sealed.answered())) {
-    node_.count("handover_waits_for_member");
-    is_in_doubt_ = true;
-    for (size_t i = 0; i < sealed.states.size(); ++i) {
-      if (const auto& state = sealed.states[i]; state && state->may_lack_votes) {
-        co_return fail(Code::kUnavailable,
-                       "too few of its members answer with whole disks, and '{}' could not read all its "
-                       "votes; restart that helper once its disk reads",
-                       from_.members[i].id);
-      }
-    }
-    size_t lacking = 0;
-    for (size_t i = 0; const std::optional<Standing>& standing : sealed.answered()) {
-      const bool is_listed = node_.directory.helper(from_.members[i++].id) != nullptr;
-      if (standing >= Standing::kWiped || !is_listed) ++lacking;
-    }
-    awaits_operator_ = lacking > from_.failures;
-    co_return fail(Code::kUnavailable,
-                   "too few of its members answer with their disks; bring them back, or "
-                   "declare them lost with `tidepool forget`");
+  if (!sealed.shows_all(from_)) co_return fail(why_it_waits(sealed));
+  if (lost_a_quorum(from_, sealed.answered())) {
+    const Result<std::optional<Epoch>> later = co_await seek_successor(node_, run_);
+    if (later && *later) members_.learn(id_, **later);
+    is_in_doubt_ = !later;
+    if (!later || *later) co_return later.map([](const auto& /*epoch*/) {});
   }
   if (!needs_the_store(from_, sealed.states)) co_return Result<>();
   std::vector<std::pair<Incarnation, Standing>> witnesses;
-  for (const auto& state : sealed.states) witnesses.emplace_back(state->incarnation, state->standing);
+  for (const auto& state : sealed.states) {
+    if (state) witnesses.emplace_back(state->incarnation, state->standing);
+  }
   if (witnesses == bid_.proved_for) co_return Result<>();
+  // A driver that has not heard of this epoch may be about to force another in its place.
+  if (may_have_forgotten_quorum(node_.directory)) {
+    const Result<> recorded = co_await node_.in_store(Lane::kControl, record_epoch, id_, from_);
+    if (!recorded) co_return recorded;
+  }
   const Result<> current = co_await look_up(node_, members_, id_);
   if (current) bid_.proved_for = std::move(witnesses);
   co_return current;
@@ -277,8 +327,9 @@ Task<Result<Epoch>> Handover::put_away(Epoch next, MergedLedger ledger) {
   co_return co_await node_.in_store(Lane::kControl, with_snapshot, id_, std::move(next), to_snapshot(ledger));
 }
 
-Task<Result<>> Handover::conclude(Epoch next) {
-  if (store_judges(from_, next)) {
+Task<Result<>> Handover::conclude(Epoch next, bool is_passed_on) {
+  if (is_passed_on) node_.count("handover_judged_by_the_store");
+  if (is_passed_on || store_judges(from_, next)) {
     const Result<Epoch> first = co_await node_.in_store(Lane::kControl, create_epoch, *run_, next);
     if (!first) co_return fail(first.error());
     if (first->id != next.id) {

@@ -23,6 +23,7 @@ struct Bid {
   uint64_t round = 1;
   int failed_copies = 0;         // Before the seal.
   std::optional<Epoch> offered;  // Installed in full, or with a durable snapshot.
+  std::set<size_t> drained;      // The positions of the members of which the store says so.
   StepIndex settled = 0;         // The most steps whose records an attempt has seen stored.
   // Those whose answers came before a reading of the store that showed no later epoch.
   std::vector<std::pair<Incarnation, Standing>> proved_for;
@@ -57,12 +58,14 @@ class Handover {
   [[nodiscard]] Epoch successor(EpochKind kind, bool quorum_is_lost) const;
   Task<Result<>> copy_chosen_votes();
   Task<Result<Epoch>> install(Epoch next, MergedLedger ledger);
+  Task<Result<bool>> widen(const Sealed& sealed);
+  [[nodiscard]] Error why_it_waits(const Sealed& sealed);
   Task<Result<>> prove_head(const Sealed& sealed);
   Task<Result<Epoch>> make_offer(const Sealed& sealed);
   Task<Result<MergedLedger>> read_ledger(const Sealed& sealed);
   Task<Result<bool>> settle(MergedLedger& ledger);
   Task<Result<Epoch>> put_away(Epoch next, MergedLedger ledger);
-  Task<Result<>> conclude(Epoch next);
+  Task<Result<>> conclude(Epoch next, bool is_passed_on);
 
   Node& node_;
   Members& members_;

@@ -1,5 +1,6 @@
 #include "helper/ledger/judges.hpp"
 
+#include "helper/ledger/ask_members.hpp"
 #include "helper/ledger/placement.hpp"
 
 namespace tp {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr Duration kJudgePatience = 3s;  // A round ends early once the answers suffice.
 constexpr Duration kAfterRefusal = 50ms;
+constexpr Duration kPatienceWithTheForgotten = 1s;
 
 // A sealed member gains no votes, and drops only those of published steps. So its pages make one answer.
 Task<Result<LedgerState>> read_sealed(Node& node, Address address, Seal request) {
@@ -55,14 +57,19 @@ Standings Sealed::promised() const {
   return standings;
 }
 
+bool Sealed::shows_all(const Epoch& epoch) const {
+  const Standings standings = answered();
+  return suffices(epoch, standings) || (passes_on() && std::ranges::count(standings, Standing::kIntact) > 0);
+}
+
 uint64_t Sealed::next_round() const {
   uint64_t round = ballot.round;
   for (const auto& state : states) round = std::max(round, state ? state->promised.round : 0);
   return round + 1;
 }
 
-Task<Sealed> seal_members(Node& node, RunRef run, uint64_t round, size_t page_votes,
-                          std::set<size_t> copied) {
+Task<Sealed> seal_members(Node& node, RunRef run, uint64_t round, size_t page_votes, std::set<size_t> copied,
+                          std::set<size_t> drained) {
   const Epoch& epoch = run->ledger;
   Sealed sealed{{round, node.self.incarnation, node.loop.random()}, MemberStates(epoch.members.size())};
   const Inbox<Answer<LedgerState>> answers(node.loop);
@@ -81,12 +88,14 @@ Task<Sealed> seal_members(Node& node, RunRef run, uint64_t round, size_t page_vo
     if (is_forgotten(node.directory, epoch, epoch.members[i])) {
       node.count("handover_without_forgotten_member");
       sealed.states[i] = LedgerState{.standing = Standing::kForgotten};
+    } else if (drained.contains(i)) {
+      sealed.states[i] = LedgerState{.standing = Standing::kDrained};
     } else if (now != nullptr && now->state != HelperState::kLost) {
       readers.spawn(read(i, now->identity.address));
       ++awaited;
     }
   }
-  for (; awaited > 0 && !sealed.later && !suffices(epoch, sealed.answered()); --awaited) {
+  for (; awaited > 0 && !sealed.later && !sealed.shows_all(epoch); --awaited) {
     Answer<LedgerState> answer = co_await answers;
     if (!answer.result) continue;
     sealed.later = answer.result->newest;
@@ -96,6 +105,44 @@ Task<Sealed> seal_members(Node& node, RunRef run, uint64_t round, size_t page_vo
     sealed.states[answer.from] = std::move(*answer.result);
   }
   co_return sealed;
+}
+
+Task<Result<std::optional<Epoch>>> seek_successor(Node& node, RunRef run) {
+  const Epoch& epoch = run->ledger;
+  const Inbox<Answer<std::optional<Epoch>>> answers(node.loop);
+  std::vector<HelperId> asked;
+  for (const auto& [id, helper] : node.directory.helpers()) {
+    if (helper.state == HelperState::kLost) continue;
+    const SeekSuccessor request{helper.identity.incarnation, run->declaration.id, epoch};
+    node.ask(helper.identity.address, request, kJudgePatience, answers, asked.size());
+    asked.push_back(id);
+  }
+  std::vector<bool> is_lost;
+  for (const Identity& member : epoch.members) is_lost.push_back(is_forgotten(node.directory, epoch, member));
+  const auto members =
+      ask_members(node, run->declaration.id, epoch, ReadLedger{.most_steps = 0}, kPatienceWithTheForgotten);
+
+  Result<std::optional<Epoch>> outcome;
+  for (size_t awaited = asked.size(); awaited > 0; --awaited) {
+    const Answer<std::optional<Epoch>> answer = co_await answers;
+    if (answer.result && *answer.result) co_return answer.result;
+    if (answer.result) continue;
+    outcome = fail(Code::kUnavailable,
+                   "most of its members are forgotten, and helper '{}' may have taken over from them; bring "
+                   "it back, or declare it lost with `tidepool forget`",
+                   asked[answer.from]);
+  }
+  for (size_t awaited = epoch.members.size(); awaited > 0; --awaited) {
+    const Answer<LedgerState> answer = co_await members;
+    if (!answer.result || !is_lost[answer.from]) continue;
+    const std::optional<Epoch>& newest = answer.result->newest;
+    if (newest && newest->outranks(epoch)) co_return newest;
+    if (answer.result->standing != Standing::kIntact) continue;
+    outcome =
+        fail(Code::kUnavailable, "its member '{}' is forgotten, but still runs; let it reach etcd, or end it",
+             epoch.members[answer.from].id);
+  }
+  co_return outcome;
 }
 
 // It goes to the incarnations that promised, and else to those that were installed, which have forgotten
@@ -109,8 +156,8 @@ Task<bool> nominate(Node& node, RunRef run, const Sealed& sealed, Epoch next) {
   Standings accepted(epoch.members.size());
   size_t awaited = 0;
   for (size_t i = 0; i < epoch.members.size(); ++i) {
-    if (answered[i] == Standing::kForgotten) {
-      accepted[i] = Standing::kForgotten;
+    if (answered[i] >= Standing::kForgotten) {
+      accepted[i] = answered[i];
       continue;
     }
     request.nominee.is_heard = answered[i].has_value();

@@ -29,12 +29,14 @@ bool may_follow(EpochKind from, EpochKind next) {
 bool suffices(const Epoch& epoch, const Standings& standings) {
   if (count_of(standings, Standing::kIntact) >= epoch.quorum()) return true;
   if (!std::ranges::all_of(standings, &std::optional<Standing>::has_value)) return false;
-  const size_t wiped = count_of(standings, Standing::kWiped);
+  const size_t wiped = count_of(standings, Standing::kWiped) + count_of(standings, Standing::kDrained);
   return wiped == 0 || wiped + count_of(standings, Standing::kForgotten) <= epoch.failures;
 }
 
+bool is_bare(const Epoch& epoch) { return epoch.members.size() == epoch.quorum(); }
+
 // A member keeps its tombstone until each fellow that its etcd lists has heard, so such a fellow would know
-// if it is intact. But a drainer may have left before that, and come back with an empty folder.
+// if it is intact. But a drainer may have left before that.
 bool needs_the_store(const Epoch& epoch, const MemberStates& states) {
   const auto is_intact = [](const auto& state) { return state && state->standing == Standing::kIntact; };
   if (std::cmp_greater_equal(std::ranges::count_if(states, is_intact), epoch.quorum())) return false;
@@ -44,7 +46,7 @@ bool needs_the_store(const Epoch& epoch, const MemberStates& states) {
   if (std::cmp_greater_equal(std::ranges::count_if(states, is_forgotten), epoch.quorum())) return true;
   const auto witness = std::ranges::find_if(states, is_intact);
   return witness == states.end() || std::ranges::any_of(states, [&](const auto& state) {
-           return !state || state->standing == Standing::kWiped ||
+           return !state || state->standing == Standing::kWiped || state->standing == Standing::kDrained ||
                   (state->standing == Standing::kRestarted &&
                    !state->living.contains((*witness)->incarnation));
          });
@@ -54,13 +56,14 @@ bool lost_a_quorum(const Epoch& epoch, const Standings& standings) {
   return count_of(standings, Standing::kForgotten) >= epoch.quorum();
 }
 
-std::optional<Epoch> accepted_successor(const MemberStates& states) {
+std::optional<Epoch> accepted_successor(const MemberStates& states, bool quorum_is_lost) {
   const Nominee* highest = nullptr;
   for (const auto& state : states) {
     if (state && state->accepted && (highest == nullptr || highest->ballot < state->accepted->ballot))
       highest = &*state->accepted;
   }
-  return highest == nullptr ? std::nullopt : std::optional(highest->epoch);
+  if (highest == nullptr || (quorum_is_lost && highest->epoch.number % kEra != 0)) return std::nullopt;
+  return highest->epoch;
 }
 
 Epoch successor_of(const Epoch& from, EpochKind kind, bool quorum_is_lost) {
@@ -87,6 +90,10 @@ Epoch successor_of(const Epoch& from, EpochKind kind, bool quorum_is_lost) {
 bool has_lost_votes(const Epoch& epoch) { return epoch.number >= kEra; }
 
 bool store_judges(const Epoch& from, const Epoch& next) { return from.parked() || next.number % kEra == 0; }
+
+bool is_of_later_era(const Epoch& later, const Epoch& epoch) {
+  return later.number / kEra > epoch.number / kEra;
+}
 
 void check_link(const Epoch& from, const Epoch& next) {
   invariant(next.follows == from.number && next.number > from.number, "a link goes forward from its epoch");

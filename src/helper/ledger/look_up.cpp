@@ -299,8 +299,7 @@ Task<Result<>> ask_to_close(Node& node, RunRef hint) {
 }
 
 Task<Result<>> remove_hint(Node& node, RunRef hint) {
-  const std::string key = keys::run(hint->declaration.id);
-  const KvTransaction removal{.unchanged = {{key, hint->modified}}, .deletes = {key}};
+  const KvTransaction removal = removal_of(keys::run(hint->declaration.id), hint->modified);
   const Result<KvOutcome> outcome = co_await node.transact(removal);
   if (outcome && outcome->won) node.count("run_left");
   co_return outcome.map([](const KvOutcome& /*won_or_superseded*/) {});

@@ -26,6 +26,7 @@ Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) 
   node_.serve(this, &Members::on_published);
   node_.serve(this, &Members::on_read);
   node_.serve(this, &Members::on_seal);
+  node_.serve(this, &Members::on_seek);
   node_.serve(this, &Members::on_probe);
   node_.serve(this, &Members::on_install);
   node_.serve(this, &Members::on_nominate);

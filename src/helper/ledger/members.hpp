@@ -24,6 +24,11 @@ class Members {
   [[nodiscard]] std::shared_ptr<Member> to_change(const MemberRef& to) const;
   [[nodiscard]] size_t size() const;
   [[nodiscard]] bool disk_failing() const { return disk_watch_.fails(); }
+  // Its disk is full, and it has only the room that was kept for handing its ledgers over.
+  [[nodiscard]] bool is_on_reserve() const { return journal_.is_on_reserve(); }
+  [[nodiscard]] bool takes_no_votes() const {
+    return disk_watch_.fails_now() || journal_.writes().has_last_failed || is_on_reserve();
+  }
   // Then its votes may be in memory alone. A later copy is trusted, or two such helpers would pass a ledger
   // to and fro.
   [[nodiscard]] bool may_have_lost(const Member& member) const {
@@ -77,6 +82,7 @@ class Members {
   void on_published(const Published& notice, const Caller& caller);
   void on_read(const ReadLedger& request, const Caller& caller);
   void on_seal(const Seal& request, const Caller& caller);
+  void on_seek(const SeekSuccessor& request, const Caller& caller);
   void on_probe(const Probe& request, const Caller& caller);
   void on_install(const Install& request, const Caller& caller);
   void on_nominate(const Nominate& request, const Caller& caller);

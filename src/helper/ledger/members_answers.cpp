@@ -77,6 +77,9 @@ void Members::on_seal(const Seal& request, const Caller& caller) {
   learn(request.run, request.epoch);
   if (std::optional<Epoch> later = newest(request.run); later && later->outranks(request.epoch))
     return caller.reply(LedgerState{.newest = std::move(later)});
+  // The member's folder may have drained, and been deleted with the only word of its successor.
+  if (!member && !request.epoch.has_folder_of(node_.self))
+    return caller.refuse({Code::kUnavailable, fmt::format("helper {} has another folder now", request.to)});
   if (!member) member = add({request.run, request.epoch}, Standing::kWiped);
   handle(member, copy_event::Promise{request.ballot});
   LedgerState state = member->state(0);
@@ -93,6 +96,23 @@ void Members::on_seal(const Seal& request, const Caller& caller) {
   if (request.page.step == 0 && request.page.slot == 0) state.visits = member->roster().visits();
   note_copying(member->run(), state.votes.size());
   caller.reply(state);
+}
+
+// A successor that nobody has yet heard of as decided has no votes of its own. Once distrusted it gets none,
+// and is handed over only after its link has met any rival in the store.
+void Members::on_seek(const SeekSuccessor& request, const Caller& caller) {
+  if (request.to != node_.self.incarnation || !recovered_)
+    return caller.refuse({Code::kUnavailable, "the helper is not serving here"});
+  if (std::optional<Epoch> later = newest(request.run); later && later->outranks(request.epoch))
+    return caller.reply(later);
+  if (has_unread_entries_ || journal_.has_unread_parts())
+    return caller.refuse({Code::kUnavailable, "the helper could not read all its votes"});
+  if (!has_forgotten_quorum(node_.directory, request.epoch))
+    return caller.refuse({Code::kUnavailable, "the helper has not heard that those members are forgotten"});
+  for (const std::shared_ptr<Member>& copy : of_run(request.run)) {
+    if (copy->epoch().number == request.epoch.number + 1) copy->handle(member_event::Unlisted{});
+  }
+  caller.reply(std::optional<Epoch>());
 }
 
 // A copy of this pool's folder has the same helpers, and another etcd.

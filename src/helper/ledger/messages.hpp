@@ -84,6 +84,7 @@ enum class Standing : uint8_t {
   kRestarted = 1,  // Read back from a disk, which may be old.
   kWiped = 2,      // It knows nothing of this epoch.
   kForgotten = 3,  // Not an answer: the operator has declared it lost.
+  kDrained = 4,  // Nor this: the store says that it has left for good, and kept nothing that the store lacks.
 };
 
 struct LedgerState {
@@ -146,6 +147,17 @@ struct Seal {
   Ballot ballot;  // Its proposer is the driver.
   VotePage page;
   MSGPACK_DEFINE(to, run, epoch, ballot, page)
+};
+
+// To every helper, once a quorum of `epoch` is forgotten. The answer is any later epoch that it knows to be
+// decided. If it knows none, no successor that those members may have chosen will vote here.
+struct SeekSuccessor {
+  static constexpr uint16_t kType = 43;
+  using Reply = std::optional<Epoch>;
+  Incarnation to{};
+  RunId run;
+  Epoch epoch;
+  MSGPACK_DEFINE(to, run, epoch)
 };
 
 // Asks whether a helper could be a member: it answers after a synced write.

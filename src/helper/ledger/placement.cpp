@@ -47,6 +47,27 @@ bool has_a_quorum(const Directory& directory) {
   return directory.ring().size() >= quorum_to_bear(directory.failures());
 }
 
+bool has_a_fit_quorum(const Directory& directory) {
+  size_t lacking = quorum_to_bear(directory.failures());
+  return std::ranges::any_of(
+      directory.ring(), [&](const HelperEntry* helper) { return !helper->takes_no_votes && --lacking == 0; });
+}
+
+bool has_forgotten_quorum(const Directory& directory, const Epoch& epoch) {
+  const auto is_lost = [&](const Identity& member) { return is_forgotten(directory, epoch, member); };
+  return std::cmp_greater_equal(std::ranges::count_if(epoch.members, is_lost), epoch.quorum());
+}
+
+bool may_have_forgotten_quorum(const Directory& directory) {
+  const auto is_lost = [](const auto& item) { return item.second.state == HelperState::kLost; };
+  return std::cmp_greater_equal(std::ranges::count_if(directory.helpers(), is_lost), quorum_to_bear(1));
+}
+
+const HelperEntry* entry_for_folder(const Directory& directory, const Identity& member) {
+  const HelperEntry* entry = directory.helper(member.id);
+  return entry != nullptr && entry->identity.has_folder_of(member) ? entry : nullptr;
+}
+
 bool has_living_member(const Directory& directory, const Epoch& epoch) {
   return std::ranges::any_of(epoch.members,
                              [&](const Identity& member) { return is_living(directory, member); });

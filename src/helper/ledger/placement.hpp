@@ -12,12 +12,19 @@ std::vector<Identity> choose_members(const Directory& directory, const RunEntry&
 
 // True if enough helpers are active to take a ledger.
 bool has_a_quorum(const Directory& directory);
+// The same, without those whose disks take no votes.
+bool has_a_fit_quorum(const Directory& directory);
 
 // True if it keeps its lease, in the incarnation that was installed.
 bool is_living(const Directory& directory, const Identity& member);
 // Stands for a helper's part in one epoch, which can be forgotten while it lives.
 Incarnation as_member_of(const Epoch& epoch, Incarnation member);
 bool is_forgotten(const Directory& directory, const Epoch& epoch, const Identity& member);
+bool has_forgotten_quorum(const Directory& directory, const Epoch& epoch);
+// False if so few helpers are forgotten that no epoch can have one.
+bool may_have_forgotten_quorum(const Directory& directory);
+// The entry of the helper that runs, or last ran, in this member's folder. Null if there is none.
+const HelperEntry* entry_for_folder(const Directory& directory, const Identity& member);
 bool has_living_member(const Directory& directory, const Epoch& epoch);
 // True if a member is draining, has restarted or is lost.
 bool lacks_a_member(const Directory& directory, const RunEntry& run);

@@ -24,18 +24,8 @@ bool may_release(const Node& node, const Member& tombstone) {
   return tombstone.life().is_over() && tombstone.notes().recorded && untold_fellows(node, tombstone).empty();
 }
 
-bool may_leave_behind(const Node& node, const Member& tombstone, bool id_is_drawn) {
-  const bool is_passed_on =
-      tombstone.notes().carried && (id_is_drawn || untold_fellows(node, tombstone).empty());
-  return tombstone.life().is_over() && (tombstone.notes().recorded || is_passed_on);
-}
-
-bool awaits_silent_fellow(const Node& node, const Member& tombstone) {
-  const auto is_silent = [&](const HelperEntry* fellow) {
-    return node.directory.state_of(*fellow) == HelperState::kSilent;
-  };
-  return tombstone.life().is_over() && !tombstone.notes().recorded && tombstone.notes().carried &&
-         std::ranges::any_of(untold_fellows(node, tombstone), is_silent);
+bool may_leave_behind(const Member& tombstone) {
+  return tombstone.life().is_over() && (tombstone.notes().recorded || tombstone.notes().carried);
 }
 
 Task<Result<>> record_copies(Node& node, Members& members, RunId run) {

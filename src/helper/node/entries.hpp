@@ -3,12 +3,11 @@
 //   pool/helpers/ID            HelperEntry, from joining until drained
 //   pool/alive/INCARNATION     under the helper's lease
 //   pool/ledgers/NAME/RUN/UID  RunEntry, until the run has been parked for a while. Only a hint
-//   pool/barrier               written by a helper that must know that its watch has caught up
-//   pool/anchor/WIRE           HelperEntry of the helper whose store counts as the pool's
-//   pool/failures              FailuresEntry, unless the pool has always been set to bear one
-//   pool/revoked/TOKEN         empty; the token with this id is revoked
-//   history                    changed by a helper that finds etcd emptied or restored
-//   marks/NUMBER               for a moment, to tell whether another helper has the same etcd
+//   pool/barrier               written by a helper that must know that its watch has caught up, or deletes a
+//   key pool/anchor/WIRE           HelperEntry of the helper whose store counts as the pool's pool/failures
+//   FailuresEntry, unless the pool has always been set to bear one pool/revoked/TOKEN         empty; the
+//   token with this id is revoked history                    changed by a helper that finds etcd emptied or
+//   restored marks/NUMBER               for a moment, to tell whether another helper has the same etcd
 #pragma once
 
 #include "common/env/kv.hpp"
@@ -32,10 +31,11 @@ struct HelperEntry {
   std::vector<Incarnation> awaited;  // Others that ledgers had under its id when it was forgotten.
   uint64_t store =
       0;  // A hash of the ids of the store that it, or else a former one, was last proved to have.
-  uint64_t staging_bytes = 0;  // Its limit, or 0 if that is unknown.
-  std::string store_location;  // Of `store`.
+  uint64_t staging_bytes = 0;   // Its limit, or 0 if that is unknown.
+  std::string store_location;   // Of `store`.
+  bool takes_no_votes = false;  // Its disk fails or is full, so it can be given no ledger.
   MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version, anchor, former, awaited, store,
-                 staging_bytes, store_location)
+                 staging_bytes, store_location, takes_no_votes)
 
   // The entry may be from a backup, and older than a member that has its id.
   [[nodiscard]] bool gives_up(Incarnation member) const {
@@ -98,6 +98,11 @@ inline std::string run(const RunId& id) {
 inline KvTransaction replace(const HelperEntry& entry) {
   const std::string key = keys::helper(entry.identity.id);
   return {.unchanged = {{key, entry.modified}}, .puts = {{key, serialize(entry)}}};
+}
+
+// Deletes a key only if it is as it was at that revision. The barrier shows later that something was deleted.
+inline KvTransaction removal_of(const std::string& key, Revision modified) {
+  return {.unchanged = {{key, modified}}, .puts = {{std::string(keys::kBarrier), ""}}, .deletes = {key}};
 }
 
 inline KvTransaction replace(const FailuresEntry& entry) {

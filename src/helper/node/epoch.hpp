@@ -14,7 +14,14 @@ struct Identity {
   Incarnation incarnation{};
   Address address;
   std::string domain;
-  MSGPACK_DEFINE(id, incarnation, address, domain)
+  // An id may be given to another folder, which must not pass for this one with an emptied disk. So each
+  // folder draws a number, and another once it has drained. It is 0 in a folder of an earlier release.
+  uint64_t folder_id = 0;
+  MSGPACK_DEFINE(id, incarnation, address, domain, folder_id)
+
+  [[nodiscard]] bool has_folder_of(const Identity& other) const {
+    return id == other.id && folder_id == other.folder_id;
+  }
 };
 
 // Of a link's format. Up to version 2 the chain lay in the run's folder.
@@ -56,6 +63,9 @@ struct Epoch {
   [[nodiscard]] bool parked() const { return !has_members(kind); }
   [[nodiscard]] bool closed() const {
     return is_half_closed || kind == EpochKind::kClosing || kind == EpochKind::kClosed;
+  }
+  [[nodiscard]] bool has_folder_of(const Identity& helper) const {
+    return std::ranges::any_of(members, [&](const Identity& member) { return member.has_folder_of(helper); });
   }
   [[nodiscard]] std::optional<int64_t> position_of(const HelperId& helper) const {
     const auto found = std::ranges::find(members, helper, &Identity::id);

@@ -19,6 +19,7 @@ Feed::Feed(Node& node, Kv& kv, const FeedOptions& options)
     : node_(node),
       kv_(kv),
       relay_count_(options.relays),
+      on_gone_back_(options.on_gone_back),
       replica_(options.logged_changes),
       relay_(node, replica_, [this] { return watching_ ? kv_.newest_revision() : 0; }),
       seeds_answer_by_(node.loop.now() + kPatience),
@@ -110,6 +111,7 @@ void Feed::watch_etcd(bool wanted) {
 }
 
 void Feed::take(KvUpdate update) {
+  if (replica_.is_contradicted_by(update)) on_gone_back_();
   const std::optional<KvUpdate> news = replica_.absorb(std::move(update));
   if (!news) return;
   if (news->reset) relays_of_view_.reset();  // It has no deletions, so the view may keep its version.

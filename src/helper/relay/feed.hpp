@@ -33,6 +33,7 @@ class Feed {
   Node& node_;
   Kv& kv_;
   size_t relay_count_;
+  std::function<void()> on_gone_back_;
   Replica replica_;
   Relay relay_;
   Lag lag_;

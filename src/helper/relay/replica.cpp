@@ -1,6 +1,10 @@
 #include "helper/relay/replica.hpp"
 
 #include <algorithm>
+#include <ranges>
+#include <unordered_set>
+
+#include "helper/node/entries.hpp"
 
 namespace tp {
 
@@ -24,6 +28,28 @@ std::optional<KvUpdate> Replica::absorb(KvUpdate update) {
   for (; log_.size() > most_changes_; log_.pop_front()) log_start_ = log_.front().modified;
   revision_ = update.revision;
   return update;
+}
+
+bool Replica::is_contradicted_by(const KvUpdate& listing) const {
+  if (!listing.reset || listing.revision <= revision_) return false;
+  std::unordered_set<std::string_view> listed;
+  bool may_have_deleted = false;
+  for (const KvChange& row : listing.changes) {
+    listed.insert(row.key);
+    if (row.modified > revision_) {
+      may_have_deleted |= row.key == keys::kBarrier;
+      continue;
+    }
+    const auto own = rows_.find(row.key);
+    if (own == rows_.end() || own->second.modified != row.modified || own->second.value != row.value)
+      return true;
+  }
+  return std::ranges::any_of(rows_ | std::views::keys, [&](const std::string& key) {
+    const bool may_go =
+        key.starts_with(keys::kAlive) || key.starts_with(keys::kEarlierRuns) ||
+        (may_have_deleted && (key.starts_with(keys::kHelpers) || key.starts_with(keys::kRuns)));
+    return !may_go && !listed.contains(key);
+  });
 }
 
 KvUpdate Replica::since(Revision after) const {

@@ -16,6 +16,9 @@ class Replica {
   // Takes an update from any source, if it is a reset or starts at or before this copy's revision. Returns
   // the part of it that is new, if any is.
   std::optional<KvUpdate> absorb(KvUpdate update);
+  // True if no changes can have led from this copy to that later listing, so etcd must have gone back. Once
+  // it is compacted, nothing else shows that. Whoever deletes a key without a lease also writes the barrier.
+  [[nodiscard]] bool is_contradicted_by(const KvUpdate& listing) const;
   // What brings a copy at revision `after` up to this one.
   [[nodiscard]] KvUpdate since(Revision after) const;
 

@@ -8,6 +8,7 @@
 #include "common/pool/folder_lock.hpp"
 #include "common/pool/private_file.hpp"
 #include "helper/setup/allegiance.hpp"
+#include "helper/setup/folder_id.hpp"
 #include "helper/setup/old_votes.hpp"
 
 namespace tp {
@@ -83,6 +84,11 @@ Result<HelperId> claim_helper_folder(const fs::path& folder, const HelperId& wan
   }
   const bool has_drained = read_phase(folder).phase == HelperPhase::kDrained;
   if (const Result<> migrated = check_migrated(folder, has_drained); !migrated) return fail(migrated.error());
+  const Result<> numbered =
+      has_drained
+          ? renew_folder_id(folder)
+          : settle_folder_id(folder, read_helper_id(folder).has_value()).map([](uint64_t /*number*/) {});
+  if (!numbered) return fail(numbered.error());
   if (const Result<> written = write_helper_id(folder, *id); !written) return fail(written.error());
   if (!has_drained) {
     announce_phase(folder, HelperPhase::kStarting);

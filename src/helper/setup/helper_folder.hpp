@@ -2,6 +2,7 @@
 //
 //   lock                held by the helper while it runs
 //   id                  whose journals these are, and a newline for which earlier releases refuse the folder
+//   member              the number by which ledgers know the folder: see folder_id.hpp
 //   pool, store         whom it serves: see allegiance.hpp
 //   phase               "PID PHASE", for whoever manages the process. Touched as a drain gets on
 //   failures            the last FailureSetting that the helper has heard of, if not the default

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "common/base/spawn.hpp"
+#include "helper/setup/folder_id.hpp"
 #include "helper/setup/helper_folder.hpp"
 #include "operator/local/launcher.hpp"
 #include "operator/local/local_etcd.hpp"
@@ -70,6 +71,7 @@ Result<> launch(Launcher& launcher, PoolFolder& folder, const std::vector<int>& 
     for (const auto& [option, value] : folder.settings.helper_options)
       helper.command.insert(helper.command.end(), {option, value});
     if (Result<> made = make_helper_folder(home); !made) return made;
+    link_folder_id(home, folder.root() / "members" / name);
     if (Result<> launched = launcher.launch(helper); !launched) return launched;
   }
   return {};

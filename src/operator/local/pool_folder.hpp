@@ -6,6 +6,7 @@
 //   tls/                 etcd's certificates
 //   etcd/etcd1/ ...      a folder for each etcd member
 //   helpers/h0001/ ...   a folder for each helper that has not finished draining
+//   members/             a link to the number of each, which outlasts its folder
 //   autoscaler/          the lock of the process that follows the load
 //   logs/                a file for each of them
 #pragma once

@@ -4,6 +4,8 @@
 
 #include "common/format/envelope.hpp"
 #include "helper/ledger/chain_store.hpp"
+#include "helper/ledger/drained_marks.hpp"
+#include "helper/ledger/judging.hpp"
 #include "helper/ledger/placement.hpp"
 
 namespace tp::sim {
@@ -162,6 +164,7 @@ void EpochChecks::on_reply(const Site& from, const Frame& request, const Frame& 
     const Seat seat{from.name, seal.epoch.id};
     Word& word = words_[{seat, life_of(from)}];
     word.promised = std::max(word.promised, seal.ballot);
+    if (seal.ballot.round >= kPassingRound && is_bare(seal.epoch)) passed_on_.insert(seal.epoch.id);
     scheduler_.require(state.standing != Standing::kIntact || is_intact(seat, life_of(from)),
                        "only_the_installed_are_intact", "{} says so of {}", from.name, to_string(seal.run));
     scheduler_.require(state.standing != Standing::kIntact ||
@@ -179,13 +182,18 @@ bool EpochChecks::was_forgotten(const Epoch& epoch, const Identity& member) cons
 
 // Members that are too few for a quorum decide only beside a vacancy or a forgotten fellow.
 bool EpochChecks::has_its_judge(const RunId& run, const Epoch& from, const Epoch& next) const {
-  if (from.parked() || next.number != from.number + 1)
-    return history_.world.files.is_durable(ChainStore(history_.world.files, run).link_key(next.number));
+  Files& files = history_.world.files;
+  const ChainStore chain(files, run);
+  if (from.parked()) return files.is_durable(chain.link_key(next.number));
+  const bool is_stored = files.is_durable(chain.link_key(from.number + 1));
+  if (next.number != from.number + 1) return is_stored;
+  if (is_stored && passed_on_.contains(from.id)) return true;
   const auto ballots = accepts_.find(from.id);
   return ballots != accepts_.end() && std::ranges::any_of(ballots->second, [&](const auto& ballot) {
            const Accepts& accepts = ballot.second;
            const auto is_missed = [&](const Identity& member) {
-             return !accepts.synced.contains(member.id) && !was_forgotten(from, member);
+             return !accepts.synced.contains(member.id) && !was_forgotten(from, member) &&
+                    !has_drained(files, {"simulated"}, member).value_or(false);
            };
            return accepts.successor == next.id &&
                   (accepts.intact >= from.quorum() || std::ranges::none_of(from.members, is_missed));

@@ -58,6 +58,7 @@ class EpochChecks final : public FileObserver {
 
   History& history_;
   Scheduler& scheduler_;
+  std::set<ConfigId> passed_on_;  // To the store, by a seal.
   std::set<ConfigId> decided_;
   std::map<Seat, size_t> installed_;  // In this life.
   std::map<std::pair<Seat, size_t>, Word> words_;
