@@ -60,6 +60,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 ## The ledger
 
 - [One judge for a run's ledger](one-judge.md)
+- [Members are never reused, and a ledger always has a judge](members-are-never-reused.md)
 - [A drain beside a dead member](drain-beside-a-dead-member.md)
 - [Leads on ledgers, etcd and identities](leads-ledgers.md)
 - [What a ledger cannot do without the store](ledgers-without-the-store.md)
