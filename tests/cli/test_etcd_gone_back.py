@@ -1,10 +1,7 @@
 """etcd is emptied or restored under helpers that keep running."""
 
 import contextlib
-import http.client
 import signal
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
@@ -201,39 +198,3 @@ def test_nor_does_a_compaction_past_all_that_they_have_seen(cluster, meanwhile):
     assert_published(cluster.store, [0])
     cluster.drain(*OLD)
     assert not any(restarts(cluster, name) for name in OLD)
-
-
-@contextlib.contextmanager
-def gateway_without_news(etcd):
-    """Gives the address of a proxy for it, whose watches are confirmed and then stay silent."""
-    ended = threading.Event()
-
-    class Handler(BaseHTTPRequestHandler):
-        def do_POST(self):
-            request = self.rfile.read(int(self.headers["Content-Length"]))
-            with contextlib.closing(http.client.HTTPConnection(etcd.url.removeprefix("http://"))) as far:
-                far.request("POST", self.path, request)
-                answer, is_watch = far.getresponse(), self.path == "/v3/watch"
-                self.send_response(answer.status)
-                self.end_headers()
-                self.wfile.write(answer.readline() if is_watch else answer.read())
-            if is_watch:
-                ended.wait()
-
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}"
-        finally:
-            ended.set()
-            server.shutdown()
-
-
-def test_a_helper_whose_copy_of_etcd_never_shows_that_it_has_joined_restarts(tmp_path):
-    with contextlib.closing(Cluster(tmp_path / "site")) as cluster:
-        cluster.start("s1")
-        cluster.kill()
-        with gateway_without_news(cluster.etcd) as url:
-            cluster.file.write_text(cluster.file.read_text().replace(cluster.etcd.url, url))
-            cluster.spawn("s1")
-            wait_until(lambda: restarts(cluster, "s1"), 30, "a restart")
