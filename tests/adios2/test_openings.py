@@ -240,16 +240,20 @@ def test_an_append_waits_for_the_store_if_another_program_has_rewritten_the_file
     assert len(tidepool.results(site.pool.store).runs("f")) == 3
 
 
-def test_also_if_its_pool_was_restarted_in_between(site, make_pool):
-    """That ends the notes in the run's ledger."""
-    pool = make_pool(3)
-    wake = (f"import tidepool; first = tidepool.results('{pool.store}').runs('f')[0]; "
-            f"tidepool.connect('{pool.file}').open('f', first.run, writer=0, writers=1, "
-            "attributes=first.attributes)")
-    commands = ([TIDEPOOL, "down", pool.dir], [TIDEPOOL, "up", pool.dir],
-                ["env", f"PYTHONPATH={Path(tidepool.__file__).parents[1]}", sys.executable, "-c", wake])
-    restart = "; ".join(f"subprocess.run({list(map(str, words))}, check=True)" for words in commands)
-    append_in_an_outage(site, pool, f"other({{'Finish': 'true'}}, 'f', 'w', 1); {restart}", seconds=6)
+def test_an_append_also_waits_for_the_store_if_its_run_was_idle_during_the_rewrite(site, make_pool):
+    """An idle run's ledger takes no note. The run is woken before the outage."""
+    pool = make_pool(3, "--idle-time", 2)
+
+    def with_first_run(text):
+        start = f"import time, tidepool; run = tidepool.results('{pool.store}').runs('f')[0]\n"
+        path = f"PYTHONPATH={Path(tidepool.__file__).parents[1]}"
+        words = ["env", path, sys.executable, "-c", start + text]
+        return f"subprocess.run({words}, check=True, timeout=60)"
+
+    rest = with_first_run("while run.state() != 'idle': time.sleep(0.1)")
+    wake = with_first_run(f"tidepool.connect('{pool.file}').open('f', run.run, writer=0, writers=1, "
+                          "attributes=run.attributes)")
+    append_in_an_outage(site, pool, f"{rest}; other({{'Finish': 'true'}}, 'f', 'w', 1); {wake}", seconds=6)
     assert values_in(site, "f", 1) == [1, 9]
 
 
