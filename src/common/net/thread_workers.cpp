@@ -65,7 +65,7 @@ class ThreadWorkers final : public Workers {
   Loop::TimerId spare_timer_ = 0;
   Courier courier_;
   std::array<Crew, 9> crews_{{{"tp-control", 16},
-                              {"tp-bulk", 16},
+                              {"tp-bulk", 48},
                               {"tp-analysis", 4, 10},
                               {"tp-plugin", 256, 10},
                               {"tp-proof", 16},

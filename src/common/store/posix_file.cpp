@@ -13,6 +13,7 @@
 #include <cstring>
 #include <mutex>
 
+#include "common/store/abandonment.hpp"
 #include "common/store/contents_check.hpp"
 
 namespace tp {
@@ -26,8 +27,14 @@ constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kStageBytes = size_t{4} << 20;
 constexpr size_t kReadBackBytes = size_t{256} << 10;
 
+SystemResult<> check_is_wanted() {
+  if (!Abandonment::has_come()) return {};
+  return tl::unexpected(std::make_error_code(std::errc::operation_canceled));
+}
+
 SystemResult<> write_all(const Descriptor& file, std::span<iovec> rest) {
   while (!rest.empty()) {
+    if (auto wanted = check_is_wanted(); !wanted) return wanted;
     const int count = static_cast<int>(std::min<size_t>(rest.size(), IOV_MAX));
     const ssize_t written = TEMP_FAILURE_RETRY(::writev(file.number(), rest.data(), count));
     if (written < 0) return last_error();
@@ -157,6 +164,7 @@ SystemResult<> write_durably(const Descriptor& file, const Buffers& contents) {
   std::unique_ptr<DirectBuffer> stage = stages.take();
   SystemResult<> written = direct ? write_direct(file, contents, *stage) : write_buffered(file, contents);
   if (written) written = outcome_of(::fdatasync(file.number()));
+  if (written) written = check_is_wanted();
   if (written) written = read_back(file, contents, *stage);
   if (written && !ContentsCheck::passes(contents))
     written = tl::unexpected(make_error_code(std::errc::bad_message));

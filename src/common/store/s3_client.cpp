@@ -3,6 +3,7 @@
 #include <pugixml.hpp>
 #include <thread>
 
+#include "common/store/abandonment.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/s3_idle.hpp"
 
@@ -108,6 +109,10 @@ Result<S3Response> S3Client::send(const S3Request& request,
         for (const size_t other : refusing) report(other, false);
         report(*gateway, true);
         return response;
+      }
+      if (Abandonment::has_come()) {
+        if (Abandonment::why() == Abandonment::Why::kTooSlow) report(*gateway, false);
+        return fail(Code::kUnavailable, "another write has taken its place");
       }
       failure = response ? Error{has_no_space(*response) ? Code::kNoSpace : Code::kUnavailable,
                                  fmt::format("{} answered {}", location_.endpoints[*gateway],

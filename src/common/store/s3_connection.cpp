@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/store/abandonment.hpp"
 #include "common/store/openssl_use.hpp"
 
 namespace tp {
@@ -80,7 +81,7 @@ int on_progress(void* state, curl_off_t /*to_receive*/, curl_off_t received, cur
   auto& transfer = *static_cast<Transfer*>(state);
   const auto now = Clock::now();
   if (std::exchange(transfer.bytes_moved, received + sent) != received + sent) transfer.last_moved = now;
-  return now - transfer.last_moved > transfer.silence_limit ? 1 : 0;
+  return now - transfer.last_moved > transfer.silence_limit || Abandonment::has_come() ? 1 : 0;
 }
 
 int on_socket(void* /*state*/, curl_socket_t socket, curlsocktype /*purpose*/) {

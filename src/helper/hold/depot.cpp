@@ -20,7 +20,7 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
       disk_watch_(node, journal_, "records", [this] { return any_entry(); }),
       scrubber_(node, journal_, holdings_, stripes_),
       unreadable_(node, holdings_, disk_watch_, write_back_),
-      write_back_(node, holdings_, stripes_, late_files_, users, std::move(hooks.intake_load)),
+      write_back_(node, journal_, holdings_, stripes_, late_files_, users, std::move(hooks.intake_load)),
       watchlist_(node, holdings_, write_back_),
       watch_(node, holdings_, write_back_, watchlist_, presence_),
       parity_watch_(node, holdings_, stripes_, presence_),

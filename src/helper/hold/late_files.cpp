@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kHandingPoll = 20ms;
 constexpr Duration kHandingPatience = 300ms;
 constexpr Duration kTidyingPause = 2s;
+constexpr int kMostLooks = 4;  // At once. One at a shard that hangs keeps its thread.
 
 Result<> tidy_step(Store& store, const StepName& step) {
   return tidy_if_published(store, step).and_then([&](bool /*is_published*/) {
@@ -30,7 +31,13 @@ LateFiles::DutyRef LateFiles::add(const StepName& step) {
 
 std::shared_ptr<void> LateFiles::note_write(const StepName& step) { return add(step); }
 
-void LateFiles::note_failed_write(const StepName& step) { scope_.spawn(tidy(add(step))); }
+void LateFiles::look_later(const StepName& step) {
+  DutyRef& duty = tidying_[step];
+  const bool is_new = !duty;
+  if (is_new) duty = add(step);
+  *duty = {step, node_.loop.now(), false, node_.loop.now() + kHungWrite};
+  if (is_new) scope_.spawn(tidy(duty));
+}
 
 std::vector<LateFiles::DutyRef> LateFiles::duties() const {
   std::vector<DutyRef> open;
@@ -47,24 +54,31 @@ bool LateFiles::keeps_a_drainer() const {
 
 void LateFiles::on_tidy_after_me(const TidyAfterMe& request, const Caller& caller) {
   if (node_.draining()) return caller.refuse({Code::kUnavailable, "the helper is draining"});
-  for (const StepName& step : request.steps) scope_.spawn(tidy(add(step)));
+  for (const StepName& step : request.steps) look_later(step);
   caller.reply(NoReply());
 }
 
 // Once when the writer has gone, and once more for a request that the store had taken whole by then.
 Task<> LateFiles::tidy(DutyRef duty) {
-  const Instant last = node_.loop.now() + kHungWrite;
   for (Instant due = node_.loop.now() + kTidyingPause;;) {
     if (!node_.draining()) co_await hurry_.until(due);
-    const bool is_last = node_.loop.now() >= last || node_.draining();
-    duty->since = node_.loop.now();
+    while (looks_ == kMostLooks) co_await looked_.until(Instant::max());
+    const Instant began = duty->since = node_.loop.now();
+    const Instant last_look = duty->last_look;
+    const bool is_last = began >= last_look || node_.draining();
+    ++looks_;
     const Result<> tidied = co_await node_.in_store(Lane::kControl, tidy_step, duty->step);
-    if (tidied ? is_last : tidied.error().permanent()) co_return;
-    if (!tidied && node_.draining()) break;
-    due = tidied ? last : node_.loop.now() + kTidyingPause;
+    --looks_;
+    looked_.notify();
+    const bool is_done = tidied ? is_last && duty->last_look == last_look : tidied.error().permanent();
+    if (is_done || (!tidied && node_.draining())) {
+      tidying_.erase(duty->step);
+      // Others may reach the store.
+      if (!is_done && !node_.directory.ring().empty()) co_await sleep(node_.loop, kHungWrite);
+      co_return;
+    }
+    due = tidied && duty->last_look == last_look ? last_look : node_.loop.now() + kTidyingPause;
   }
-  // Others may reach the store.
-  if (!node_.directory.ring().empty()) co_await sleep(node_.loop, kHungWrite);
 }
 
 void LateFiles::drain(std::function<bool()> has_nothing_else) {

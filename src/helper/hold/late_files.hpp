@@ -13,8 +13,8 @@ class LateFiles {
 
   // Keep what it gives from before a file of the step is written until the step has been looked at after it.
   [[nodiscard]] std::shared_ptr<void> note_write(const StepName& step);
-  // A write that fails may still leave a file. For one that no further write of this helper follows.
-  void note_failed_write(const StepName& step);
+  // For a write after which nothing else looks at the step. Even one that has failed may leave a file.
+  void look_later(const StepName& step);
   // Call it once the node is draining. It hands on its duties whenever it `has_nothing_else`.
   void drain(std::function<bool()> has_nothing_else);
   // True while it has one that it has not handed on, unless the store hangs.
@@ -25,6 +25,7 @@ class LateFiles {
     StepName step;
     Instant since;
     bool is_handed_on = false;
+    Instant last_look;  // Is due then.
   };
   using DutyRef = std::shared_ptr<Duty>;
 
@@ -36,6 +37,9 @@ class LateFiles {
 
   Node& node_;
   std::vector<std::weak_ptr<Duty>> duties_;
+  std::map<StepName, DutyRef> tidying_;
+  int looks_ = 0;  // Under way.
+  Signal looked_{node_.loop};
   Signal hurry_{node_.loop};
   Scope scope_;
 };

@@ -12,12 +12,18 @@ constexpr Duration kUnseenRoomIsScarceFor = 1h;  // Nothing shows that such a st
 constexpr Duration kGapPatience = 200ms;  // One member's answer will do, and a run's packs wait for it.
 constexpr Duration kAllowancePoll = 20ms;
 constexpr Duration kBallastLookInterval = 2s;
+// The rule only keeps a full store from getting stuck, so no pack waits for it while a shard does not answer.
+constexpr ShardWatch::Needs kEveryShard = ShardWatch::Needs::kEveryShard;
+
+Result<std::optional<StoreSpace>> read_space(Store& store) { return store.space(); }
 
 }  // namespace
 
-StoreRoom::StoreRoom(Node& node, const Holdings& holdings, UserMeter& users, std::function<bool()> is_packing)
+StoreRoom::StoreRoom(Node& node, const Holdings& holdings, ShardWatch& shards, UserMeter& users,
+                     std::function<bool()> is_packing)
     : node_(node),
       holdings_(holdings),
+      shards_(shards),
       users_(users),
       grower_(node, std::move(is_packing), [this] { watch_ballast(); }) {
   // The helpers that wrote the ballast may have gone by the time that the pool is idle.
@@ -50,9 +56,14 @@ Task<bool> StoreRoom::is_moving(StepName step) {
   co_return false;
 }
 
+Task<std::optional<StoreSpace>> StoreRoom::space() {
+  const auto told = co_await shards_.unless_ill(kEveryShard, Lane::kBulk, read_space);
+  co_return told ? told->value_or(std::nullopt) : std::nullopt;
+}
+
 // Only in a store so full that it matters.
 Task<> StoreRoom::await_allowance(RunId run) {
-  const std::optional<StoreSpace> space = co_await node_.in_store(Lane::kBulk, &Store::space);
+  const std::optional<StoreSpace> space = co_await this->space();
   const Instant deadline = node_.loop.now() + 2 * kReportPeriod;
   while (is_tight(space) && leaves_free(run) == UINT64_MAX && node_.loop.now() < deadline)
     co_await sleep(node_.loop, kAllowancePoll);
@@ -70,7 +81,7 @@ bool StoreRoom::has_lately_lacked_room() const { return node_.loop.now() < lacke
 Task<bool> StoreRoom::room_is_scarce() {
   if (has_lately_lacked_room()) co_return true;
   if (node_.loop.now() < ample_until_) co_return false;
-  const std::optional<StoreSpace> space = co_await node_.in_store(Lane::kBulk, &Store::space);
+  const std::optional<StoreSpace> space = co_await this->space();
   if (!space && node_.loop.now() < lacked_room_ + kUnseenRoomIsScarceFor) co_return true;
   const bool is_ample = !space || space->free_bytes > kMostPackBytes * node_.directory.ring().size();
   if (is_ample) ample_until_ = node_.loop.now() + kReportPeriod;
@@ -81,14 +92,16 @@ Task<Result<bool>> StoreRoom::make_for(StepName step, uint64_t bytes, bool has_l
   users_.note_active(node_.directory.owner_of(step.run));
   if (leaves_free(step.run) == UINT64_MAX) co_await await_allowance(step.run);
   if (std::exchange(was_full_, false)) {
-    const Result<> restored = co_await node_.in_store(Lane::kBulk, restore_control_ballast);
-    was_full_ = was_full_ || !restored;
+    const std::optional<Result<>> restored =
+        co_await shards_.unless_ill(kEveryShard, Lane::kBulk, restore_control_ballast);
+    was_full_ = was_full_ || !restored || !*restored;
   }
   if (step.step == 0) co_return true;
   const bool moves = co_await is_moving(step);
   if (const uint64_t kept = users_.allowances().last_part(node_.directory.owner_of(step.run)); kept > 0) {
-    const Result<> may = co_await node_.in_store(Lane::kBulk, check_next_or_free, step, kept + bytes);
-    if (!may) co_return fail(may.error());
+    const std::optional<Result<>> may =
+        co_await shards_.unless_ill(kEveryShard, Lane::kBulk, check_next_or_free, step, kept + bytes);
+    if (may && !*may) co_return fail(may->error());
   }
   bool is_scarce = false;
   if (moves || ballast_.size() > ballast_.count(step.run)) is_scarce = co_await room_is_scarce();
@@ -99,7 +112,10 @@ Task<Result<bool>> StoreRoom::make_for(StepName step, uint64_t bytes, bool has_l
   // Otherwise one run's ballast does for all.
   for (const auto& [run, its] : ballast_)
     wanted.ballast_of_other_runs += is_scarce && run != step.run ? its : 0;
-  const Result<RoomFound> found = co_await node_.in_store(Lane::kBulk, look_for_room, step, wanted);
+  const std::optional<Result<RoomFound>> looked =
+      co_await shards_.unless_ill(kEveryShard, Lane::kBulk, look_for_room, step, wanted);
+  if (!looked) co_return true;
+  const Result<RoomFound>& found = *looked;
   if (!found || found->ballast > 0) watch_ballast();
   if (!found) co_return fail(found.error());
   if (found->ballast > 0) ballast_[step.run] = found->ballast;

@@ -4,13 +4,15 @@
 
 #include "helper/hold/ballast_grower.hpp"
 #include "helper/hold/holdings.hpp"
+#include "helper/hold/shard_watch.hpp"
 #include "helper/node/user_meter.hpp"
 
 namespace tp {
 
 class StoreRoom {
  public:
-  StoreRoom(Node& node, const Holdings& holdings, UserMeter& users, std::function<bool()> is_packing);
+  StoreRoom(Node& node, const Holdings& holdings, ShardWatch& shards, UserMeter& users,
+            std::function<bool()> is_packing);
 
   // After a write that failed, or for records from an earlier life: a backlog may meet a store with little
   // room.
@@ -33,6 +35,7 @@ class StoreRoom {
   }
 
  private:
+  Task<std::optional<StoreSpace>> space();
   Task<> await_allowance(RunId run);
   Task<bool> is_moving(StepName step);
   Task<bool> room_is_scarce();
@@ -42,6 +45,7 @@ class StoreRoom {
 
   Node& node_;
   const Holdings& holdings_;
+  ShardWatch& shards_;
   UserMeter& users_;
   BallastGrower grower_;
   std::map<RunId, StepIndex> gaps_;    // The step for which each run last had packs of later ones held here.

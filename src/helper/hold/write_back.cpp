@@ -3,14 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "common/async/heartbeat.hpp"
-#include "common/format/pack.hpp"
-#include "common/store/contents_check.hpp"
 #include "common/store/results.hpp"
 #include "helper/hold/step_files.hpp"
 #include "helper/node/tidy.hpp"
 
 namespace tp {
 namespace {
+
+using Needs = ShardWatch::Needs;
 
 constexpr int kWriters = 4;  // While some read records back, the others write.
 // A small pack takes the time of its requests, and little memory. So more may be on their way.
@@ -30,24 +30,6 @@ size_t blocks_in(const Node& node, const StepName& step) {
   return run ? run->declaration.slot_count() : 0;
 }
 
-// kCorrupt, with nothing written, if a record no longer has the checksums that it was staged with.
-Result<PackWord> put_pack(Store& store, const StepName& step, const std::string& name,
-                          const std::vector<Record>& records, uint64_t leaves_free) {
-  const Buffers pack = encode_pack(records);
-  const uint64_t index = checksum(pack.front().span());
-  Result<> intact;
-  const auto is_intact = [&] {
-    if (checksum(pack.front().span()) != index) intact = fail(Code::kCorrupt, "a pack's index has changed");
-    for (size_t i = 0; intact && i < records.size(); ++i)
-      intact = check_body(records[i].header, records[i].body);
-    return intact.has_value();
-  };
-  if (!is_intact()) return fail(intact.error());
-  const ContentsCheck again(pack, is_intact);
-  const Result<> written = put_step_file_leaving(store, step, name, pack, leaves_free);
-  return (intact ? written : intact).map([&] { return word_for(name, pack); });
-}
-
 // In a large pool, all helpers must not read all packs.
 Result<std::set<RecordVersion>> find_repeats(Store& store, const StepName& step,
                                              const std::set<RecordVersion>& records, Incarnation self) {
@@ -60,14 +42,15 @@ Result<std::set<RecordVersion>> find_repeats(Store& store, const StepName& step,
 
 }  // namespace
 
-WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, LateFiles& late_files,
-                     UserMeter& users, std::function<IntakeLoad()> intake_load)
+WriteBack::WriteBack(Node& node, Journal& journal, Holdings& holdings, Stripes& stripes,
+                     LateFiles& late_files, UserMeter& users, std::function<IntakeLoad()> intake_load)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
       late_files_(late_files),
       intake_load_(std::move(intake_load)),
-      room_(node, holdings, users, [this] { return puts_ > 0; }),
+      room_(node, holdings, shards_, users, [this] { return puts_ > 0; }),
+      kept_(node, journal, holdings, shards_, std::bind_front(&WriteBack::take_now, this)),
       work_(node.loop),
       written_(node.loop) {
   node_.serve(this, &WriteBack::on_stored);
@@ -105,7 +88,15 @@ void WriteBack::take_now(const StepName& step, std::span<const HeldRef> records)
 }
 
 // A pack counts only once it is whole, so what is in it may go to other helpers too, over the same link.
-void WriteBack::drain() { drainers_share_ = std::max(holdings_.held_bytes() / 4, kSmallPackBytes); }
+void WriteBack::drain() {
+  drainers_share_ = std::max(holdings_.held_bytes() / 4, kSmallPackBytes);
+  kept_.release_all();
+}
+
+void WriteBack::wake() {
+  kept_.release_all();
+  work_.notify();
+}
 
 uint64_t WriteBack::room_on_link() const {
   if (node_.directory.ring().size() <= node_.directory.failures()) return UINT64_MAX;
@@ -192,10 +183,11 @@ bool WriteBack::is_stuck() const {
 Task<> WriteBack::release_repeats(StepName step, std::vector<HeldRef> mine) {
   std::set<RecordVersion> versions;
   for (const HeldRef& held : mine) versions.insert(held->version);
-  const Result<std::set<RecordVersion>> safe =
-      co_await node_.in_store(Lane::kBulk, find_repeats, step, versions, node_.self.incarnation);
-  std::erase_if(
-      mine, [&](const HeldRef& held) { return !safe || is_gone(held) || !safe->contains(held->version); });
+  const std::optional<Result<std::set<RecordVersion>>> safe = co_await shards_.unless_ill(
+      Needs::kEveryShard, Lane::kBulk, find_repeats, step, versions, node_.self.incarnation);
+  if (!safe || !*safe) co_return;
+  std::erase_if(mine,
+                [&](const HeldRef& held) { return is_gone(held) || !(*safe)->contains(held->version); });
   release(step, mine);
 }
 
@@ -255,6 +247,10 @@ Task<Result<bool>> WriteBack::find_room(StepName step, uint64_t bytes, bool is_f
 
 Task<WriteBack::Next> WriteBack::try_pack(StepName step, std::vector<HeldRef> mine, bool awaited,
                                           bool is_first_awaited) {
+  if (const Result<> known = co_await shards_.learn_table(); !known) {
+    note_outcome(step, known, awaited);
+    co_return Next::kRetry;
+  }
   if (room_.has_lately_lacked_room()) co_await release_repeats(step, mine);
   if (std::ranges::all_of(mine, is_gone)) co_return Next::kRetry;
   uint64_t bytes = 0;
@@ -269,8 +265,9 @@ Task<WriteBack::Next> WriteBack::try_pack(StepName step, std::vector<HeldRef> mi
   if (!written) node_.count("pack_put_off");
   const RunRef run = node_.directory.run(step.run);
   if ((!written || store_error_) && (!run || run->closed())) {
-    const Result<bool> deleted = co_await node_.in_store(Lane::kControl, clear_if_deleted, step);
-    if (deleted.value_or(false)) {
+    const std::optional<Result<bool>> deleted =
+        co_await shards_.unless_ill(Needs::kEveryShard, Lane::kControl, clear_if_deleted, step);
+    if (deleted && *deleted == true) {
       release(step, mine);
       written = {};
     }
@@ -354,9 +351,10 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   // A write that failed may have got as far as that look, and each further one would leave another pack.
   const bool is_retry = std::ranges::any_of(mine, [](const HeldRef& held) { return held->owes_tidying; });
   if (is_retry || (!awaited && std::ranges::any_of(mine, is_old))) {
-    const Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, step);
-    if (!published) co_return fail(published.error());
-    if (*published) {
+    const std::optional<Result<bool>> published =
+        co_await shards_.unless_ill(Needs::kEveryShard, Lane::kControl, tidy_if_published, step);
+    if (published && !*published) co_return fail(published->error());
+    if (published && **published) {
       node_.count("records_dropped_as_published", mine.size());
       release(step, mine);
       co_return Result<>();
@@ -366,25 +364,29 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   const auto reminder = std::ranges::find_if_not(pack.held, is_gone);
   if (reminder == pack.held.end()) co_return Result<>();
   (*reminder)->owes_tidying = true;
-  const std::string name =
-      fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, layout::kPackSuffix);
   uint64_t bytes = 0;
   for (const Record& record : pack.records) bytes += record.header.body_size();
   ++puts_;
   const std::shared_ptr<void> writing = late_files_.note_write(step);
-  Result<PackWord> word = co_await node_.in_store(Lane::kBulk, put_pack, step, name, std::move(pack.records),
-                                                  room_.leaves_free(step.run));
-  Result<> written = word.map([&](PackWord& pack_word) { packs_.note(step, std::move(pack_word)); });
-  if (const RunRef run = node_.directory.run(step.run); written && (!run || run->closed()))
-    written = co_await node_.in_store(Lane::kControl, tidy_if_deleted, step);
+  PackWriter::Order order{step, std::move(pack.records), room_.leaves_free(step.run),
+                          room_.has_lately_lacked_room()};
+  Result<PackWord> word = co_await writer_.write(std::move(order));
+  Result<> written = word.map([&](const PackWord& own) { packs_.note(step, own); });
+  if (const RunRef run = node_.directory.run(step.run); written && (!run || run->closed())) {
+    const std::optional<Result<>> tidied =
+        co_await shards_.unless_ill(Needs::kEveryShard, Lane::kControl, tidy_if_deleted, step);
+    if (tidied) written = *tidied;
+    if (!tidied) late_files_.look_later(step);
+  }
   --puts_;
   if (!written && written.error().code == Code::kCorrupt) {
     for (const HeldRef& held : pack.held) holdings_.uncache(*held);  // The next try reads them from the disk.
   }
-  if (!written && is_gone(*reminder)) late_files_.note_failed_write(step);  // A drainer has passed it on.
+  if (!written && is_gone(*reminder)) late_files_.look_later(step);  // A drainer has passed it on.
   if (!written) co_return written;
   node_.count("packs_written");
   node_.count("pack_bytes_written", bytes);
+  if (shards_.routes().is_sharded()) kept_.keep(step, word->name, pack.held);
   release(step, pack.held);
   co_return written;
 }
@@ -411,6 +413,7 @@ void WriteBack::on_stored(const Stored& notice, const Caller& /*caller*/) {
 
 void WriteBack::on_published(const StepIsPublished& notice, const Caller& /*caller*/) {
   packs_.forget(notice.step);
+  kept_.release(notice.step);
 }
 
 void WriteBack::on_still_packing(const StillPacking& question, const Caller& caller) {
@@ -450,9 +453,18 @@ std::vector<HeldRef> WriteBack::start_flush(const Flush& request) {
 }
 
 void WriteBack::flush(const Flush& request, const Caller& caller) {
+  for (const std::string& pack : request.unfit) shards_.doubt(shard_in_name(pack));
+  kept_.bring_back(request.step, request.unfit);
+  if (kept_.is_bringing_back(request.step)) return scope_.spawn(flush_once_back(request, caller));
   std::vector<HeldRef> awaited = start_flush(request);
   if (awaited.empty() || request.need != Need::kAwaited) return caller.reply(packs_.answer(request));
   scope_.spawn(answer_flush(request, std::move(awaited), caller));
+}
+
+Task<> WriteBack::flush_once_back(Flush request, Caller caller) {
+  const Heartbeat heartbeat(node_.loop, caller, kWritingHeartbeat);
+  co_await kept_.until_back(request.step);
+  flush(request, caller);
 }
 
 Task<> WriteBack::answer_flush(Flush request, std::vector<HeldRef> awaited, Caller caller) {

@@ -6,10 +6,12 @@
 
 #include "helper/hold/holdings.hpp"
 #include "helper/hold/hooks.hpp"
+#include "helper/hold/kept_copies.hpp"
 #include "helper/hold/late_files.hpp"
 #include "helper/hold/messages.hpp"
 #include "helper/hold/pack_queue.hpp"
 #include "helper/hold/pack_rules.hpp"
+#include "helper/hold/pack_writer.hpp"
 #include "helper/hold/store_room.hpp"
 #include "helper/hold/written_packs.hpp"
 
@@ -17,8 +19,8 @@ namespace tp {
 
 class WriteBack {
  public:
-  WriteBack(Node& node, Holdings& holdings, Stripes& stripes, LateFiles& late_files, UserMeter& users,
-            std::function<IntakeLoad()> intake_load);
+  WriteBack(Node& node, Journal& journal, Holdings& holdings, Stripes& stripes, LateFiles& late_files,
+            UserMeter& users, std::function<IntakeLoad()> intake_load);
 
   // Makes this helper the packer of those that are synced. They wait for more for at most `longest`.
   void take(const StepName& step, std::span<const HeldRef> records, Duration longest = kLongestWait);
@@ -31,7 +33,7 @@ class WriteBack {
   // Drops records that are durable in the store or published, and tells their other holders.
   void release(const StepName& step, std::span<const HeldRef> records);
   // Call it when the holdings have become crowded.
-  void wake() { work_.notify(); }
+  void wake();
   // Call it when a drain begins.
   void drain();
   // Whether records could wait long for the store: it fails, hangs or has no room for them.
@@ -82,6 +84,7 @@ class WriteBack {
   void on_stored(const Stored& notice, const Caller& caller);
   void on_published(const StepIsPublished& notice, const Caller& caller);
   void on_still_packing(const StillPacking& question, const Caller& caller);
+  Task<> flush_once_back(Flush request, Caller caller);
   Task<> answer_flush(Flush request, std::vector<HeldRef> awaited, Caller caller);
 
   Node& node_;
@@ -89,8 +92,13 @@ class WriteBack {
   Stripes& stripes_;
   LateFiles& late_files_;
   std::function<IntakeLoad()> intake_load_;
+  ShardWatch shards_{node_};
   StoreRoom room_;
-  WrittenPacks packs_{node_.loop, holdings_};
+  KeptCopies kept_;
+  PackWriter writer_{node_, shards_, late_files_};
+  WrittenPacks packs_{node_.loop, [this](const StepName& step) {
+                        return holdings_.batches().contains(step) || kept_.has(step);
+                      }};
   std::map<StepName, Pending> pending_;
   PackQueue schedule_;                  // Of those. Call requeue() after each change.
   std::set<StepName> lacking_room_;     // Those of them whose last write found no space.
@@ -99,7 +107,6 @@ class WriteBack {
   int writes_ = 0;                      // In progress.
   int puts_ = 0;                        // Those of them that have got as far as the store.
   uint64_t failures_ = 0;
-  uint64_t last_name_ = 0;
   Instant last_move_;                     // When a write last ended, or began with none in progress.
   uint64_t bytes_in_packs_ = 0;           // That are being written.
   uint64_t drainers_share_ = UINT64_MAX;  // The most of those while other helpers can take its records.

@@ -59,7 +59,7 @@ void WrittenPacks::forget_old_steps() {
   next_sweep_ = now + kKeptWithoutCopies / 8;
   std::vector<StepName> old;
   for (const auto& [step, written] : steps_) {
-    if (now - written.last > kKeptWithoutCopies && !holdings_.batches().contains(step)) old.push_back(step);
+    if (now - written.last > kKeptWithoutCopies && !has_copies_(step)) old.push_back(step);
   }
   for (const StepName& step : old) forget(step);
 }

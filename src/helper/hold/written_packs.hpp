@@ -14,7 +14,8 @@ PackWord word_for(std::string name, const Buffers& pack);
 // What this helper has to tell of steps that are not published yet.
 class WrittenPacks {
  public:
-  WrittenPacks(Loop& loop, const Holdings& holdings) : loop_(loop), holdings_(holdings) {}
+  WrittenPacks(Loop& loop, std::function<bool(const StepName&)> has_copies)
+      : loop_(loop), has_copies_(std::move(has_copies)) {}
 
   void note(const StepName& step, PackWord pack);
   // It takes back its word for the request's unfit packs.
@@ -30,7 +31,7 @@ class WrittenPacks {
   void forget_old_steps();
 
   Loop& loop_;
-  const Holdings& holdings_;
+  std::function<bool(const StepName&)> has_copies_;
   std::map<StepName, Written> steps_;
   uint64_t index_bytes_ = 0;
   Instant next_sweep_;

@@ -1,0 +1,209 @@
+#include "helper/hold/pack_writer.hpp"
+
+#include "common/format/layout.hpp"
+#include "common/store/abandonment.hpp"
+#include "common/store/contents_check.hpp"
+#include "common/store/results.hpp"
+#include "common/store/run_folder.hpp"
+#include "helper/hold/step_files.hpp"
+#include "helper/hold/written_packs.hpp"
+
+namespace tp {
+namespace {
+
+using Why = Abandonment::Why;
+using End = ShardRoutes::End;
+using Needs = ShardWatch::Needs;
+using OrderRef = std::shared_ptr<const PackWriter::Order>;
+
+constexpr Duration kHedgePoll = 50ms;
+constexpr size_t kMostAtOnce = 3;                           // Writes of one pack, on shards.
+constexpr uint64_t kRoomOfTheCatalog = uint64_t{16} << 30;  // Or the last part of its disk.
+
+enum class Way : uint8_t {
+  kShardAlone,  // It asks nothing of the catalog.
+  kAsAnyFile,   // It looks at the run before and after, and may take the ballast's room.
+};
+
+struct Put {
+  std::string name;
+  Way way = Way::kAsAnyFile;
+  uint64_t leaves_free = 0;
+  std::shared_ptr<Abandonment::Flag> given_up = std::make_shared<Abandonment::Flag>(Why::kNot);
+};
+
+Result<PackWord> put_pack(Store& store, const OrderRef& order, const Put& put) {
+  const StepName& step = order->step;
+  const Buffers pack = encode_pack(order->records);
+  const uint64_t index = checksum(pack.front().span());
+  Result<> intact;
+  const auto is_intact = [&] {
+    if (checksum(pack.front().span()) != index) intact = fail(Code::kCorrupt, "a pack's index has changed");
+    for (size_t i = 0; intact && i < order->records.size(); ++i)
+      intact = check_body(order->records[i].header, order->records[i].body);
+    return intact.has_value();
+  };
+  if (!is_intact()) return fail(intact.error());
+  const ContentsCheck again(pack, is_intact);
+  const Abandonment abandonment(*put.given_up);
+  const Result<> written =
+      put.way == Way::kShardAlone
+          ? store.put_leaving(layout::step_file(step.run, step.step, put.name), pack, put.leaves_free)
+          : put_step_file_leaving(store, step, put.name, pack, put.leaves_free);
+  return (intact ? written : intact).map([&] { return word_for(put.name, pack); });
+}
+
+Result<> check_run(Store& store, const RunId& run) { return RunFolder(store, run).check(); }
+
+Result<bool> has_manifest(Store& store, const StepName& step) {
+  return has_file(store, layout::manifest(step.run, step.step));
+}
+
+}  // namespace
+
+struct PackWriter::Race {
+  struct Attempt {
+    ShardId shard = 0;
+    Put put;
+    Instant began;
+    bool is_late = false;
+    bool is_open = true;
+  };
+
+  [[nodiscard]] size_t open() const { return std::ranges::count(attempts, true, &Attempt::is_open); }
+
+  OrderRef order;
+  uint64_t bytes = 0;
+  Way way = Way::kAsAnyFile;
+  Inbox<Answer<PackWord>> ends;
+  std::vector<Attempt> attempts;
+  std::set<ShardId> tried;
+};
+
+Task<Result<PackWord>> PackWriter::write(Order order) {
+  const StepName step = order.step;
+  uint64_t bytes = 0;
+  for (const Record& record : order.records) bytes += record.header.body_size();
+  const OrderRef shared = std::make_shared<const Order>(std::move(order));
+  const auto new_race = [&](Way way) {
+    return std::make_shared<Race>(Race{shared, bytes, way, Inbox<Answer<PackWord>>(node_.loop)});
+  };
+  const std::shared_ptr<void> writing = late_files_.note_write(step);
+  if (shards_.routes().is_sharded()) {
+    const std::optional<Result<>> is_there =
+        co_await shards_.unless_ill(Needs::kCatalog, Lane::kBulk, check_run, step.run);
+    if (!is_there || *is_there) {
+      const RaceRef direct = new_race(Way::kShardAlone);
+      Result<PackWord> word = co_await race(direct);
+      if (word) scope_.spawn(look_after(step));
+      if (word || word.error().code != Code::kNoSpace) co_return word;
+    }
+  }
+  const RaceRef plain = new_race(Way::kAsAnyFile);
+  co_return co_await race(plain);
+}
+
+// A pack that lands after its step was tidied is its writer's to remove.
+Task<> PackWriter::look_after(StepName step) {
+  const std::shared_ptr<void> writing = late_files_.note_write(step);
+  const std::optional<Result<bool>> is_late =
+      co_await shards_.unless_ill(Needs::kCatalog, Lane::kBulk, has_manifest, step);
+  if (!is_late || *is_late != false) late_files_.look_later(step);
+}
+
+std::optional<ShardId> PackWriter::next_shard(const Race& race) {
+  const ShardRoutes& routes = shards_.routes();
+  if (!routes.is_sharded()) return race.attempts.size() < 2 ? std::optional<ShardId>(0) : std::nullopt;
+  shards_.probe();
+  if (race.open() == kMostAtOnce) return std::nullopt;
+  return routes.choose(race.bytes, race.tried, node_.loop.now(), node_.loop.random());
+}
+
+Task<Result<PackWord>> PackWriter::race(RaceRef race) {
+  ShardRoutes& routes = shards_.routes();
+  std::optional<Error> failure;
+  for (;;) {
+    if (race->open() == 0 && race->ends.empty()) {
+      // A lone store that fails must not get more requests than there are writers.
+      const bool is_futile = failure && !routes.is_sharded() &&
+                             (failure->code == Code::kNoSpace || !budget_.allows(race->bytes, 0));
+      const std::optional<ShardId> shard = is_futile ? std::nullopt : next_shard(*race);
+      if (!shard) co_return fail(failure.value_or(Error{Code::kUnavailable, "no shard takes new files"}));
+      if (failure && !routes.is_sharded()) {
+        budget_.note_hedge(race->bytes);
+        budget_.note_surplus_ended(race->bytes);
+      }
+      start(race, *shard);
+    }
+    const size_t newest = race->attempts.size() - 1;
+    const Instant began = race->attempts[newest].began;
+    const Duration allowed = routes.late_after(race->attempts[newest].shard, race->bytes);
+    const Instant next = std::max(began + allowed, node_.loop.now() + kHedgePoll);
+    std::optional<Answer<PackWord>> end = co_await race->ends.until(next);
+    const Instant now = node_.loop.now();
+    if (end) {
+      if (!end->result && end->result.error().code != Code::kCorrupt) {
+        // The store is full only if no shard has failed for another reason, which may pass.
+        if (!failure || failure->code == Code::kNoSpace) failure = end->result.error();
+        continue;
+      }
+      for (size_t i = 0; i < race->attempts.size(); ++i)
+        *race->attempts[i].put.given_up = i < end->from && end->result ? Why::kTooSlow : Why::kNeedless;
+      if (end->result) budget_.note_pack(end->from > 0);
+      if (end->result && end->from > 0) node_.count("pack_hedge_won");
+      co_return std::move(end->result);
+    }
+    Race::Attempt& last = race->attempts[newest];
+    const Duration late_after = routes.late_after(last.shard, race->bytes);
+    if (last.is_open && now < began + late_after) continue;
+    if (last.is_open && !std::exchange(last.is_late, true)) routes.note_late(last.shard, now);
+    shards_.probe();
+    const double overdue = std::chrono::duration<double>(now - began) / late_after;
+    if (race->order->room_is_short && !routes.is_sharded()) continue;
+    if (race->open() == 0 || !budget_.allows(race->bytes, overdue)) continue;
+    if (const std::optional<ShardId> shard = next_shard(*race)) {
+      budget_.note_hedge(race->bytes);
+      start(race, *shard);
+    }
+  }
+}
+
+void PackWriter::start(const RaceRef& race, ShardId shard) {
+  ShardRoutes& routes = shards_.routes();
+  Put put{fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, layout::kPackSuffix),
+          race->way, race->order->leaves_free};
+  if (routes.is_sharded()) put.name = name_on_shard(put.name, shard);
+  if (race->way == Way::kShardAlone && routes.has_catalog(shard))
+    put.leaves_free = std::max(put.leaves_free, kRoomOfTheCatalog);
+  if (!race->attempts.empty()) node_.count("pack_hedged");
+  race->attempts.push_back({shard, std::move(put), node_.loop.now()});
+  race->tried.insert(shard);
+  routes.note_begun(shard, race->bytes);
+  scope_.spawn(attempt(race, race->attempts.size() - 1));
+}
+
+Task<> PackWriter::attempt(RaceRef race, size_t index) {
+  const StepName& step = race->order->step;
+  const std::shared_ptr<void> writing = late_files_.note_write(step);
+  const Put put = race->attempts[index].put;
+  Result<PackWord> word = co_await node_.in_store(Lane::kBulk, put_pack, race->order, put);
+  Race::Attempt& own = race->attempts[index];
+  own.is_open = false;
+  if (race->open() > 0) budget_.note_surplus_ended(race->bytes);
+  const Why why = *put.given_up;
+  const Instant now = node_.loop.now();
+  const bool is_blameless = why == Why::kNeedless || (!word && word.error().code == Code::kCorrupt);
+  const End end = word                   ? End::kWritten
+                  : is_blameless         ? End::kNeedless
+                  : why == Why::kTooSlow ? End::kOvertaken
+                                         : End::kFailed;
+  shards_.routes().note_ended(own.shard, race->bytes, now - own.began, end, now);
+  // The pack's winner looks at the step after it, and its writer tries again if none wins.
+  const bool has_looked = word && put.way == Way::kAsAnyFile;
+  const bool may_land_later = !word && word.error().code != Code::kNoSpace && end != End::kNeedless;
+  if (why != Why::kNot ? !has_looked : may_land_later && shards_.routes().is_sharded())
+    late_files_.look_later(step);
+  race->ends.push({index, std::move(word)});
+}
+
+}  // namespace tp

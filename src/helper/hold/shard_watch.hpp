@@ -1,0 +1,53 @@
+// Keeps a helper's ShardRoutes up to date while it has packs to write, and keeps those packs from waiting for
+// a shard or a catalog that they do not need.
+#pragma once
+
+#include "helper/hold/shard_routes.hpp"
+#include "helper/node/node.hpp"
+
+namespace tp {
+
+class ShardWatch {
+ public:
+  explicit ShardWatch(Node& node) : node_(node) {}
+
+  [[nodiscard]] ShardRoutes& routes() { return routes_; }
+  // Call it before the first use of routes(). It asks no server.
+  Task<Result<>> learn_table();
+  // Sends the probes that are due, and does not wait for them.
+  void probe(bool all = false);
+  // An assembler has found that the shard does not answer, or lacks a pack.
+  void doubt(std::optional<ShardId> shard);
+
+  enum class Needs : uint8_t { kCatalog, kEveryShard };
+  // As Node::in_store(), for work that gives a Result and that a pack can do without. On shards it gives
+  // nothing if a part of the store that the work `needs` does not answer.
+  template <class Work, class... Args, class Outcome = std::invoke_result_t<Work, Store&, const Args&...>>
+  Task<std::optional<Outcome>> unless_ill(Needs needs, Lane lane, Work work, Args... args) {
+    probe();
+    if (is_ill(needs)) co_return std::nullopt;
+    const Inbox<Outcome> answer = node_.in_store(lane, std::move(work), std::move(args)...);
+    for (;;) {
+      const Instant next = routes_.is_sharded() ? node_.loop.now() + kShardPatience / 2 : Instant::max();
+      std::optional<Outcome> outcome = co_await answer.until(next);
+      if (outcome ? is_outage(*outcome) : is_ill(needs)) co_return std::nullopt;
+      if (outcome) co_return outcome;
+      probe(true);
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_ill(Needs needs) const;
+  template <class T>
+  [[nodiscard]] bool is_outage(const Result<T>& outcome) const {
+    return routes_.is_sharded() && !outcome &&
+           (outcome.error().code == Code::kUnavailable || outcome.error().code == Code::kTimeout);
+  }
+  Task<> ask(ShardId shard);
+
+  Node& node_;
+  ShardRoutes routes_;
+  Scope scope_;
+};
+
+}  // namespace tp
