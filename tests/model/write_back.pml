@@ -1,5 +1,6 @@
-/* One step's records, from staging to the manifest: copies, packs, Stored notices, drains, racing assemblers, late
- * pack writers, tidying and deletion. Follows src/helper/hold and src/helper/publish. The ledger is taken as right. */
+/* One step's records, from staging to the manifest: copies, packs, Stored notices, drains, surplus copies, racing
+ * assemblers, late pack writers, tidying and deletion. Follows src/helper/hold and src/helper/publish. The ledger is
+ * taken as right, and packs.pml has the writes of one pack. */
 #include "promises.pml"
 
 #define TWO_COPIES 1
@@ -15,6 +16,8 @@
 #define LATE_WRITER_TIDIES 11
 #define BACKUP_PACKS_ITSELF 12
 #define UNPLACED_IS_KEPT 13
+#define DRAINER_IS_NO_KEEPER 14
+#define COUNTED_SURPLUS_STAYS 15
 
 #ifndef RECORDS /* Record 0 is block 0. Record 1 is other bytes for it, which were refused. Record 2 is block 1. */
 #define RECORDS 2
@@ -30,6 +33,12 @@
 #endif
 #ifndef DRAINS
 #define DRAINS 0
+#endif
+#ifndef SURPLUSES /* Searches for keepers by a helper that stays. */
+#define SURPLUSES 0
+#endif
+#ifndef MOVES /* Copies that helpers send each other. */
+#define MOVES (DRAINS > 0 -> COPIES : SURPLUSES > 0)
 #endif
 #ifndef LOSSES /* Of a helper with its disk. */
 #define LOSSES FAILURES
@@ -52,7 +61,11 @@ byte notices;                            /* Stored notices, which may arrive at 
 byte staged, saved;
 byte pack[PACKS];                        /* 0: no such file. */
 
-byte packs_named, passes;
+/* A helper's search for keepers: its record, as a set, and those that have said that they have it. */
+byte leaving[HELPERS], keepers[HELPERS];
+byte for_surplus, counted_on;            /* Sets of helpers. The second counts since the search began. */
+
+byte packs_named, moves, surpluses;
 bit late_packs;                          /* Stands for any packs past the bound, once the step is published. */
 byte manifest, manifest_packs, publications;
 byte draining, gone;
@@ -64,6 +77,7 @@ byte draining, gone;
    has(set, PACKS - 1) * pack[PACKS - 1])
 #define stray_packs in_packs(15 & ~manifest_packs)
 #define recoverable (anywhere(packing) | anywhere(backing) | in_packs(15))
+#define held(h) (packing[h] | backing[h])
 #define takes_copies(h) (!has(gone | draining, h))
 
 /* remove_all_but */
@@ -72,6 +86,10 @@ inline tidy(kept) {
     for (i : 0 .. PACKS - 1) { pack[i] = pack[i] * has(kept, i) }
     i = 0
   }
+}
+
+inline end_search(h) {
+  leaving[h] = 0; keepers[h] = 0; for_surplus = without(for_surplus, h); counted_on = without(counted_on, h)
 }
 
 /* Depot::hold. A record is held once, however often it comes. */
@@ -114,8 +132,15 @@ done:
   false
 }
 
+#define KEEPERS (COPIES - drops(DRAINER_MAKES_TWO_COPIES))
+#define if_has(i, records) (((held(i) & (records)) != 0) << (i))
+#define holders_of(records) \
+  (if_has(0, records) | if_has(1, records) | if_has(2, records) | if_has(HELPERS - 2, records) | \
+   if_has(HELPERS - 1, records))
+#define new_keepers(h) without(holders_of(leaving[h]) & ~keepers[h] & ~(keeps(DRAINER_IS_NO_KEEPER) * draining), h)
+
 proctype helper(byte h) {
-  byte i, r, heirs;
+  byte i, r, peer;
   bit put;
   do
   :: atomic { /* WriteBack::write_pack */
@@ -154,17 +179,31 @@ proctype helper(byte h) {
        writing[h] != 0 && !put && !has(draining, h) && keeps(BACKUP_PACKS_ITSELF) ->
        backing[h] = backing[h] | writing[h]; packing[h] = packing[h] & ~writing[h]; writing[h] = 0
      }
-  :: atomic { /* keep_safe: the store is down, so a drainer passes a record to as many others as a sender would. */
-       has(draining, h) && packing[h] != 0 && writing[h] == 0 && passes < DRAINS -> passes++;
-       pick(r, packing[h]); pick_some(heirs, without(EVERYONE, h), (COPIES - drops(DRAINER_MAKES_TWO_COPIES)), i);
-       if
-       :: (heirs & (gone | draining)) == 0 ->
-          for (i : 0 .. HELPERS - 1) { if :: has(heirs, i) -> hold(i, r) :: else fi }
-          packing[h] = without(packing[h], r)
-       :: else
-       fi;
-       r = 0; i = 0; heirs = 0
+  :: atomic { /* PassingOn or Surplus begins to look for keepers, whatever the store does. */
+       leaving[h] == 0 && held(h) != 0 && (has(draining, h) || surpluses < SURPLUSES) ->
+       pick(r, held(h)); leaving[h] = only(r); r = 0;
+       if :: has(draining, h) :: else -> surpluses++; for_surplus = for_surplus | only(h) fi
      }
+  :: atomic { /* A drainer sends its copy on, or Repair makes one that is missing. */
+       moves < MOVES && held(h) != 0 && without(EVERYONE & ~(gone | draining), h) != 0 -> moves++;
+       pick(r, held(h)); pick(peer, without(EVERYONE & ~(gone | draining), h));
+       hold(peer, r); r = 0; peer = 0
+     }
+  :: atomic { /* CopyDesk::answer */
+       size(keepers[h]) < KEEPERS && new_keepers(h) != 0 -> pick(peer, new_keepers(h));
+       keepers[h] = keepers[h] | only(peer);
+       if :: leaving[peer] == leaving[h] -> counted_on = counted_on | only(peer) & for_surplus :: else fi;
+       peer = 0
+     }
+  :: atomic { /* Holdings::give_up */
+       size(keepers[h]) == KEEPERS ->
+       if
+       :: has(counted_on, h) && keeps(COUNTED_SURPLUS_STAYS)
+       :: else -> packing[h] = packing[h] & ~leaving[h]; backing[h] = backing[h] & ~leaving[h]
+       fi;
+       end_search(h)
+     }
+  :: atomic { leaving[h] & ~held(h) -> end_search(h) }
   :: atomic {
        has(draining & ~gone, h) && ((packing[h] | backing[h]) == 0 || drops(DRAIN_WAITS_FOR_RECORDS)) ->
        gone = gone | only(h); packing[h] = 0; backing[h] = 0; writing[h] = 0;
@@ -217,11 +256,11 @@ proctype world() {
   :: atomic { size(draining) < DRAINS -> pick(h, EVERYONE); draining = draining | only(h); h = 0 }
   :: atomic {
        losses < LOSSES -> losses++; pick(h, EVERYONE);
-       gone = gone | only(h); packing[h] = 0; backing[h] = 0; writing[h] = 0; h = 0
+       gone = gone | only(h); packing[h] = 0; backing[h] = 0; writing[h] = 0; end_search(h); h = 0
      }
   :: atomic { /* Holdings::recover */
        restarts < RESTARTS -> restarts++; pick(h, EVERYONE);
-       packing[h] = packing[h] | backing[h]; backing[h] = 0; writing[h] = 0; h = 0
+       packing[h] = packing[h] | backing[h]; backing[h] = 0; writing[h] = 0; end_search(h); h = 0
      }
   :: atomic { /* A user deletes the result. */
        manifest == PRESENT -> manifest = (keeps(TOMBSTONE) -> DELETED : ABSENT); manifest_packs = 0; tidy(0)
