@@ -63,6 +63,8 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kNoQuorum, "--no-quorum", "One run's ledger loses two members, while another run sends"},
     {Plot::kDark, "--dark", "The pool moves or shrinks, and the machines that ranks know are switched off"},
     {Plot::kSlowMount, "--slow-mount", "Steps queue behind an assembler whose mount of the store is slow"},
+    {Plot::kIllShards, "--ill-shards",
+     "A shard is slow, silent, full, failing or lost, or the catalog is silent"},
     {Plot::kLongTail, "--long-tail", "A long queue of ranks that change their bytes after each BUSY"},
     {Plot::kFullLink, "--full-link", "Private uplinks fill their link, with and without a slow helper"},
     {Plot::kStarvedRanks, "--starved-ranks", "A burst from ranks that share one slow core"},

@@ -11,6 +11,7 @@
 #include "full_store.hpp"
 #include "histories.hpp"
 #include "hung_domain.hpp"
+#include "ill_shards.hpp"
 #include "lost_holders.hpp"
 #include "lost_stripe.hpp"
 #include "restores.hpp"
@@ -211,6 +212,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kForgotten) return play_forgotten(scene);
   if (plot == Plot::kDuels) return play_duels(scene, aim);
   if (plot == Plot::kDark) return play_dark(scene);
+  if (plot == Plot::kIllShards) return play_ill_shards(scene);
   if (plot == Plot::kSlowMount) return play_slow_mount(scene);
   if (plot == Plot::kStarvedRanks) return play_starved_ranks(scene);
   if (plot == Plot::kStarvedPool) return play_starved_pool(scene);

@@ -46,6 +46,7 @@ enum class Plot : uint8_t {
   kDark,
   kWhole,
   kSlowMount,
+  kIllShards,
   kLongTail,
   kFullLink,
   kStarvedRanks,

@@ -1,5 +1,8 @@
 #include "fake/files.hpp"
 
+#include "common/base/digest.hpp"
+#include "common/format/layout.hpp"
+
 namespace tp::sim {
 
 std::string folder_of(const std::string& key) { return key.substr(0, key.rfind('/')); }
@@ -15,7 +18,7 @@ bool Files::show(const std::string& key, Buffer bytes, bool replace, const Proce
 
 Result<> Files::put(const std::string& key, const Buffers& contents) {
   show(key, join(contents), true);
-  return sync(folder_of(key));
+  return sync_as_writer(key);
 }
 
 Result<bool> Files::create(const std::string& key, const Buffers& contents) {
@@ -60,11 +63,25 @@ Result<> Files::remove(const std::string& key) {
 Result<> Files::sync(const std::string& folder) {
   for (auto* item : under(folder)) {
     auto& [key, file] = *item;
-    if (file.durable || key.rfind('/') != folder.size()) continue;
+    if (file.durable || key.rfind('/') != folder.size() || key.ends_with(layout::kPackSuffix)) continue;
     file.durable = true;
     for (FileObserver* observer : observers) observer->on_durable(key, file.bytes);
   }
   return {};
+}
+
+Result<> Files::sync_as_writer(const std::string& key) {
+  if (key.ends_with(layout::kPackSuffix) && has(key) && !std::exchange(files_.at(key).durable, true)) {
+    for (FileObserver* observer : observers) observer->on_durable(key, files_.at(key).bytes);
+  }
+  return sync(folder_of(key));
+}
+
+Result<bool> Files::confirm(const std::string& key) { return is_durable(key); }
+
+ShardId Files::home_of(const std::string& key) const {
+  if (shards.empty() || key.find("/steps/") == std::string::npos) return kCatalog;
+  return shard_in_name(key).value_or(checksum(bytes_of(key)) % shards.size());
 }
 
 bool Files::fits(const std::string& key, uint64_t bytes) const {

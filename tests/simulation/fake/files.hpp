@@ -1,7 +1,9 @@
 // The store's contents. As a Store it answers at once and never fails; helpers reach it through StoreWorkers.
 #pragma once
 
-#include "common/store/store.hpp"
+#include <deque>
+
+#include "common/store/shards.hpp"
 #include "fake/delays.hpp"
 #include "fake/process.hpp"
 
@@ -26,6 +28,10 @@ class Files final : public Store {
   Result<> remove(const std::string& key) override;
   Result<> sync(const std::string& folder) override;
 
+  Result<bool> confirm(const std::string& key) override;
+  // A pack is durable only after its writer's own sync, since any other's may follow one that has failed.
+  Result<> sync_as_writer(const std::string& key);
+
   // Gives the file its name, which is not durable until its folder is synced. False if it kept another.
   bool show(const std::string& key, Buffer bytes, bool replace, const Process* writer = nullptr);
   // Null if its writer had given up on it.
@@ -37,6 +43,22 @@ class Files final : public Store {
   // Forgets every file that is not durable.
   void lose_power();
 
+  struct Part {
+    ShardState state = ShardState::kActive;
+    Condition down;
+    Condition hung;
+    Condition full;
+    Condition slow;
+  };
+  // kCatalog for a file that no shard has.
+  [[nodiscard]] ShardId home_of(const std::string& key) const;
+  Part& part(ShardId id) {
+    return id != kCatalog ? shards[id] : first_has_catalog ? shards.front() : catalog;
+  }
+
+  std::deque<Part> shards;  // None for a folder or a single bucket.
+  Part catalog;
+  bool first_has_catalog = false;
   std::vector<FileObserver*> observers;
   // For ballast, and the packs of steps that are not published: as if users deleted each step when it
   // appears.

@@ -1,0 +1,127 @@
+#include "ill_shards.hpp"
+
+#include "checks/ending.hpp"
+#include "common/store/results.hpp"
+
+namespace tp::sim {
+namespace {
+
+constexpr Duration kPeriod = 500ms;
+constexpr Duration kIllFor = 40s;
+constexpr Duration kMostLag = 4s;
+// A manifest that is on its way at a loss cannot be called back.
+constexpr Duration kManifestsFlight = 1s;
+
+std::vector<Duration> step_times(Duration until) {
+  std::vector<Duration> times;
+  for (Duration due = 0s; due < until; due += kPeriod) times.push_back(due);
+  return times;
+}
+
+Task<> keeps_up(Scene& scene, RunId run, Instant began, Duration during) {
+  for (const Instant end = scene.loop.now() + during; scene.loop.now() < end;) {
+    co_await sleep(scene.loop, kPeriod);
+    const StepIndex published = scene.history.runs.at(run).durable_steps;
+    scene.scheduler.require(scene.loop.now() < began + kPeriod * static_cast<int>(published) + kMostLag,
+                            "ill_shard_holds_up_no_step", "step {} is not published", published);
+  }
+}
+
+void later_steps_avoid(Scene& scene, ShardId lost, const std::map<RunId, StepIndex>& published_before) {
+  for (const auto& [id, first] : published_before) {
+    const RunFacts& run = scene.history.runs.at(id);
+    for (StepIndex step = first; step < run.durable_steps; ++step) {
+      const RunId& whole = scene.history.whole_id(id);
+      const Buffer bytes = scene.world.files.read_all(layout::manifest(whole, step)).value();
+      const Manifest manifest = decode_manifest(run.declaration, bytes.span()).value();
+      for (const std::string& name : manifest.files) {
+        scene.scheduler.require(scene.world.files.home_of(layout::step_file(whole, step, name)) != lost,
+                                "later_steps_avoid_a_lost_shard", "step {} of {} names {}", step,
+                                to_string(id), name);
+      }
+    }
+  }
+}
+
+// The staging space holds a fraction of what the ranks send meanwhile.
+Task<> play_silent_catalog(Scene& scene, Ending& ending) {
+  const Undo silence = scene.world.files.catalog.hung.impose();
+  scene.scheduler.trace("FAULT catalog: hung");
+  co_await ending.every_send_ends(kIllFor + 15s);
+}
+
+Task<> play_lost_shard(Scene& scene, Ending& ending, ShardId lost, RunId steady, Instant began) {
+  Random& random = scene.random;
+  Files::Part& shard = scene.world.files.shards[lost];
+  // Its packs are written long before its steps are complete.
+  std::vector<RankPlan> ranks = plan_steps(scene.history, {"waiting", "0"}, 8, 8, step_times(3 * kPeriod));
+  RankPlan late = std::move(ranks.back());
+  ranks.pop_back();
+  scene.add_ranks(std::move(ranks));
+  co_await sleep(scene.loop, 4s);
+  const Undo gone = (random.chance(0.5) ? shard.hung : shard.down).impose();
+  scene.scheduler.trace("FAULT shard {}: lost", lost);
+  co_await sleep(scene.loop, kManifestsFlight);
+  std::map<RunId, StepIndex> published;
+  for (const auto& [id, run] : scene.history.runs) published[id] = run.durable_steps;
+  co_await keeps_up(scene, steady, began, 5s);
+  if (random.chance(0.5)) shard.state = ShardState::kForgotten;
+  co_await keeps_up(scene, steady, began, 5s);
+  scene.add_rank(std::move(late));
+  co_await keeps_up(scene, steady, began, 10s);
+  co_await ending.every_send_ends(60s);
+  co_await ending.complete_steps_are_published(10s);
+  later_steps_avoid(scene, lost, published);
+}
+
+}  // namespace
+
+Task<> play_ill_shards(Scene& scene) {
+  static constexpr std::array kIllnesses{"slow", "hung", "full", "down"};
+  Random& random = scene.random;
+  Files& files = scene.world.files;
+  files.shards.resize(random.from_to(3, 6));
+  const uint64_t kind = random.below(kIllnesses.size() + 2);
+  const bool catalog_is_ill = kind == kIllnesses.size() + 1;
+  files.first_has_catalog = !catalog_is_ill && random.chance(0.5);
+  const auto ill = static_cast<ShardId>(random.from_to(1, files.shards.size() - 1));
+  HelperConfig& limits = scene.cluster.limits();
+  limits.staging_bytes = catalog_is_ill ? uint64_t{256} << 10 : HelperConfig().staging_bytes;
+  limits.cache_bytes = HelperConfig().cache_bytes;
+  limits.ledger.idle_time = HelperConfig().ledger.idle_time;
+  limits.least_early_flush = 1;
+  for (uint64_t left = random.from_to(4, 7); left > 0; --left) scene.cluster.add();
+  co_await sleep(scene.loop, 500ms);
+
+  Ending ending(scene);
+  const RunId steady{"steady", "0"};
+  const Instant began = scene.loop.now();
+  scene.add_ranks(plan_steps(scene.history, steady, 8, 8, step_times(kIllFor + 6s)));
+  co_await sleep(scene.loop, random.around(2s, 5s));
+  if (kind == kIllnesses.size()) {
+    co_await play_lost_shard(scene, ending, ill, steady, began);
+    co_return scene.scheduler.stop();
+  }
+  if (catalog_is_ill) {
+    co_await play_silent_catalog(scene, ending);
+  } else {
+    Files::Part& shard = files.shards[ill];
+    const Undo illness = std::array{&shard.slow, &shard.hung, &shard.full, &shard.down}.at(kind)->impose();
+    scene.scheduler.trace("FAULT shard {}: {}", ill, kIllnesses.at(kind));
+    co_await keeps_up(scene, steady, began, kIllFor / 2);
+    if (random.chance(0.3)) {
+      scene.cluster.add();
+      scene.cluster.drain(*random.pick(scene.cluster.in_state(Host::State::kServing)));
+    }
+    co_await keeps_up(scene, steady, began, kIllFor / 2);
+  }
+  // The writes that have lost to a hedge land only now, long after their steps were published.
+  co_await ending.every_send_ends(60s);
+  co_await ending.complete_steps_are_published(10s);
+  co_await ending.drains_finish();
+  co_await ending.garbage_goes();
+  scene.data.results_have_the_values_sent();
+  scene.scheduler.stop();
+}
+
+}  // namespace tp::sim
