@@ -123,8 +123,9 @@ void WriteBack::requeue(const StepName& step, Pending& pending) {
                           ? Instant::max()
                           : pending.due + (pending.awaited && pending.behind ? kHeadStart / 2 : 0s);
   const bool yields = !pending.urgent && !pending.queue.empty();
-  schedule_.set(step, {due, yields ? std::max(due, pending.queue.front()->since + kLongestYield) : due,
-                       pending.awaited && !pending.behind, pending.bytes <= kSmallPackBytes});
+  schedule_.set(step, node_.directory.owner_of(step.run),
+                {due, yields ? std::max(due, pending.queue.front()->since + kLongestYield) : due,
+                 pending.awaited && !pending.behind, pending.bytes <= kSmallPackBytes});
   const auto next = pending_.upper_bound(step);
   if (next == pending_.end() || next->first.run != step.run) return;
   if (std::exchange(next->second.behind, pending.awaited) == pending.awaited) return;
@@ -165,7 +166,7 @@ Task<> WriteBack::run_writer(Takes takes) {
       requeue(next->first, pending);
       work_.notify();
     }
-    schedule_.set(next->first, {});
+    schedule_.set(next->first, "", {});
     // Others have stored its records, so no further write may come to show that there is room again.
     if (lacking_room_.erase(next->first) > 0 && !store_full()) store_error_.reset();
     lacking_ballast_.erase(next->first);
@@ -195,11 +196,12 @@ Task<> WriteBack::release_repeats(StepName step, std::vector<HeldRef> mine) {
 Task<> WriteBack::see_to(StepName step, Pending& pending) {
   const bool awaited = pending.awaited;
   const std::vector<HeldRef> mine = next_pack(step, pending);
+  uint64_t bytes = 0;
+  for (const HeldRef& held : mine) bytes += held->size;
+  schedule_.charge(step, bytes, node_.loop.now());
   requeue(step, pending);
   if (mine.empty()) co_return;
   if (writes_++ == 0) last_move_ = node_.loop.now();
-  uint64_t bytes = 0;
-  for (const HeldRef& held : mine) bytes += held->size;
   bytes_in_packs_ += bytes;
   for (const HeldRef& held : mine) held->is_in_a_pack = true;
   const Next next = co_await try_pack(step, mine, awaited, awaited && !pending.behind);
