@@ -111,7 +111,8 @@ Task<> play_ill_shards(Scene& scene) {
     co_await keeps_up(scene, steady, began, kIllFor / 2);
     if (random.chance(0.3)) {
       scene.cluster.add();
-      scene.cluster.drain(*random.pick(scene.cluster.in_state(Host::State::kServing)));
+      const std::vector<Host*> serving = scene.cluster.in_state(Host::State::kServing);
+      scene.cluster.drain(*random.pick(serving));
     }
     co_await keeps_up(scene, steady, began, kIllFor / 2);
   }

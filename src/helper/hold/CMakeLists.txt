@@ -1,1 +1,1 @@
-tidepool_module(hold tp_ledger)
+tidepool_module(hold tp_ledger tp_place)

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/place/routes.hpp"
+#include "helper/hold/pack_rules.hpp"
 
 namespace tp {
 namespace {
@@ -95,6 +96,7 @@ std::optional<double> ShardRoutes::usual_pace(std::optional<ShardId> besides) co
 
 Duration ShardRoutes::late_after(ShardId shard, uint64_t bytes) const {
   const std::optional<double> pace = usual_pace(is_sharded() ? std::optional(shard) : std::nullopt);
+  if (!pace && !is_sharded()) return kHungWrite;  // Nothing shows that this store is ever quicker.
   const Seconds usual(pace.value_or(kPaceOfAStranger) * static_cast<double>(weight_of(bytes)));
   return std::max(pace ? kMostLate : kIdleTime,
                   late_in_an_overload(std::chrono::duration_cast<Duration>(usual)));
