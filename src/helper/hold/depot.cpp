@@ -27,7 +27,8 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
       take_over_(node, holdings_, stripes_, watchlist_),
       repair_(node, holdings_, stripes_, presence_, watchlist_, take_over_, passing_on_,
               hooks.copy_elsewhere),
-      rebuilder_(node, holdings_, stripes_, presence_, take_over_, write_back_.room(), late_files_),
+      rebuilder_(node, holdings_, stripes_, presence_, take_over_, write_back_.room(), write_back_.shards(),
+                 late_files_),
       spares_(node, holdings_, stripes_, presence_, watch_, disk_watch_),
       reinforcer_(node, holdings_, stripes_, presence_, write_back_, hooks.copy_elsewhere,
                   std::bind_front(&Repair::is_busy, &repair_)) {

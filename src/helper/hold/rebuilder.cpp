@@ -27,13 +27,14 @@ bool is_awaited(const HeldStripe& stripe) {
 }  // namespace
 
 Rebuilder::Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence,
-                     TakeOver& take_over, StoreRoom& room, LateFiles& late_files)
+                     TakeOver& take_over, StoreRoom& room, ShardWatch& shards, LateFiles& late_files)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
       presence_(presence),
       take_over_(take_over),
       room_(room),
+      shards_(shards),
       late_files_(late_files),
       work_(node.loop),
       changed_(node.loop) {
@@ -179,7 +180,7 @@ Task<Result<PackedBodies>> Rebuilder::look_in_store(const Round& round) {
     }
   }
   Result<PackedBodies> packed =
-      co_await node_.in_store(Lane::kControl, find_packed, round.step, wanted, writers);
+      co_await shards_.around_silent_shards(Lane::kControl, find_packed_but_on, round.step, wanted, writers);
   if (!packed) co_return packed;
   std::vector<RecordVersion> stored;
   for (const auto& [version, place] : *packed) {
@@ -207,8 +208,9 @@ Task<Result<>> Rebuilder::leave_in_store(StripeRef held) {
   const Result<Stripe> stripe = co_await stripes_.load(held);
   if (!stripe && stripe.error().code != Code::kCorrupt) co_return fail(stripe.error());
   if (stripe) {
-    const std::string name =
-        fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, ending_of(*stripe));
+    const std::string name = shards_.name_on_a_shard(
+        fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, ending_of(*stripe)),
+        held->size);
     held->owes_tidying = true;
     const std::shared_ptr<void> writing = late_files_.note_write(held->step);
     const Result<> written =

@@ -9,7 +9,7 @@ namespace tp {
 class Rebuilder {
  public:
   Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, TakeOver& take_over,
-            StoreRoom& room, LateFiles& late_files);
+            StoreRoom& room, ShardWatch& shards, LateFiles& late_files);
 
   // Call it when the stripes have changed.
   void wake();
@@ -41,6 +41,7 @@ class Rebuilder {
   Presence& presence_;
   TakeOver& take_over_;
   StoreRoom& room_;
+  ShardWatch& shards_;
   LateFiles& late_files_;
   // What it last took beyond the limit for intake: for any step, and for an awaited one.
   std::array<std::vector<HeldRef>, 2> in_margin_;

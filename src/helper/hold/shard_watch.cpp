@@ -18,6 +18,12 @@ void ShardWatch::doubt(std::optional<ShardId> shard) {
   if (shard && routes_.knows(*shard)) routes_.note_late(*shard, node_.loop.now());
 }
 
+std::string ShardWatch::name_on_a_shard(const std::string& name, uint64_t bytes) const {
+  const std::optional<ShardId> shard =
+      routes_.is_sharded() ? routes_.choose(bytes, {}, node_.loop.now(), node_.loop.random()) : std::nullopt;
+  return shard ? name_on_shard(name, *shard) : name;
+}
+
 Task<> ShardWatch::ask(ShardId shard) {
   Result<ShardProbe> answer;
   if (shard == kCatalog) {

@@ -28,15 +28,35 @@ class ShardWatch {
     if (is_ill(needs)) co_return std::nullopt;
     const Inbox<Outcome> answer = node_.in_store(lane, std::move(work), std::move(args)...);
     for (;;) {
-      const Instant next = routes_.is_sharded() ? node_.loop.now() + kShardPatience / 2 : Instant::max();
-      std::optional<Outcome> outcome = co_await answer.until(next);
+      std::optional<Outcome> outcome = co_await answer.until(next_probe());
       if (outcome ? is_outage(*outcome) : is_ill(needs)) co_return std::nullopt;
       if (outcome) co_return outcome;
       probe(true);
     }
   }
+  // As Node::in_store(), for work whose last argument is the shards to leave out. It begins again whenever
+  // another is found to be silent.
+  template <class Work, class... Args,
+            class Outcome = std::invoke_result_t<Work, Store&, const Args&..., const std::set<ShardId>&>>
+  Task<Outcome> around_silent_shards(Lane lane, Work work, Args... args) {
+    if (const Result<> known = co_await learn_table(); !known) co_return fail(known.error());
+    for (;;) {
+      const std::set<ShardId> silent = routes_.silent_shards(node_.loop.now());
+      const Inbox<Outcome> answer = node_.in_store(lane, work, args..., silent);
+      do {
+        std::optional<Outcome> outcome = co_await answer.until(next_probe());
+        probe(!outcome || is_outage(*outcome));
+        if (outcome) co_return std::move(*outcome);
+      } while (std::ranges::includes(silent, routes_.silent_shards(node_.loop.now())));
+    }
+  }
+  // For a file that is no pack. It has no id unless the store has shards.
+  [[nodiscard]] std::string name_on_a_shard(const std::string& name, uint64_t bytes) const;
 
  private:
+  [[nodiscard]] Instant next_probe() const {
+    return routes_.is_sharded() ? node_.loop.now() + kShardPatience / 2 : Instant::max();
+  }
   [[nodiscard]] bool is_ill(Needs needs) const;
   template <class T>
   [[nodiscard]] bool is_outage(const Result<T>& outcome) const {

@@ -63,13 +63,37 @@ Result<std::vector<PackEntry>> wanted_entries(Store& store, const std::string& p
   return entries;
 }
 
+Result<std::vector<StoreEntry>> list_but_on(Store& store, const std::string& folder,
+                                            const std::set<ShardId>& silent) {
+  Result<std::vector<ShardInfo>> shards = known_shards(store);
+  if (!shards) return fail(shards.error());
+  std::erase_if(*shards, [&](const ShardInfo& shard) { return silent.contains(shard.id); });
+  std::vector<std::vector<StoreEntry>> listings(shards->size());
+  const Result<> listed = store.overlap(shards->size(), [&](size_t index) {
+    return list_on_shard(store, (*shards)[index].id, folder).map([&](std::vector<StoreEntry> files) {
+      listings[index] = std::move(files);
+    });
+  });
+  std::vector<StoreEntry> all;
+  for (std::vector<StoreEntry>& files : listings) std::ranges::move(files, std::back_inserter(all));
+  return listed.map([&] { return std::move(all); });
+}
+
 }  // namespace
 
 Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::set<RecordVersion>& wanted,
                                  const std::set<std::string>& prefixes) {
+  return find_packed_but_on(store, step, wanted, prefixes, {});
+}
+
+Result<PackedBodies> find_packed_but_on(Store& store, const StepName& step,
+                                        const std::set<RecordVersion>& wanted,
+                                        const std::set<std::string>& prefixes,
+                                        const std::set<ShardId>& silent) {
   const std::string folder = layout::step_folder(step.run, step.step);
   RunFolder own(store, step.run);  // A namesake may have blocks with the same digests.
-  Result<std::vector<StoreEntry>> files = own.list(folder);
+  Result<std::vector<StoreEntry>> files =
+      silent.empty() ? own.list(folder) : list_but_on(store, folder, silent);
   if (!files) return is_removal(files.error()) ? Result<PackedBodies>() : fail(files.error());
   std::erase_if(*files, [&](const StoreEntry& file) {
     const auto starts_it = [&](const std::string& prefix) { return file.name.starts_with(prefix); };
@@ -106,7 +130,11 @@ Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::
       among->entries.push_back(entry);
     }
   }
-  if (found.empty()) return found;
+  // A pack of an earlier release had only one name before its sync too. None of those names its shard.
+  const auto may_be_earlier = [](const Pack& pack) {
+    return !pack.entries.empty() && !shard_in_name(pack.key);
+  };
+  if (std::ranges::none_of(packs, may_be_earlier)) return found;
   return own.sync(folder).map([&] { return std::move(found); });
 }
 
@@ -159,7 +187,8 @@ Result<std::vector<Stripe>> read_other_parities(Store& store, const StepName& st
   const std::string ending = ending_of(stripe);
   std::vector<Stripe> others;
   for (const StoreEntry& file : *files) {
-    if (file.name == name || !file.is_file_ending(ending)) continue;
+    if (file.name == name || !file.is_file_ending(layout::kStripeSuffix)) continue;
+    if (!name_on_shard(file.name, 0).ends_with(name_on_shard(ending, 0))) continue;
     const Result<Buffer> bytes = store.read_all(layout::step_file(step.run, step.step, file.name));
     if (!bytes) return fail(bytes.error());
     if (Result<Stripe> other = decode_stripe(*bytes)) others.push_back(std::move(*other));

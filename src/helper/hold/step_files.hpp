@@ -6,7 +6,7 @@
 
 #include "common/format/pack.hpp"
 #include "common/format/stripe.hpp"
-#include "common/store/store.hpp"
+#include "common/store/shards.hpp"
 #include "helper/hold/messages.hpp"
 
 namespace tp {
@@ -38,6 +38,11 @@ using PackedBodies = std::map<RecordVersion, PackedBody>;
 // Where those of `wanted` lie that are in packs whose names start with one of `prefixes`.
 Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::set<RecordVersion>& wanted,
                                  const std::set<std::string>& prefixes);
+// The same, without asking the `silent` shards.
+Result<PackedBodies> find_packed_but_on(Store& store, const StepName& step,
+                                        const std::set<RecordVersion>& wanted,
+                                        const std::set<std::string>& prefixes,
+                                        const std::set<ShardId>& silent);
 Result<Buffer> read_body(Store& store, const PackedBody& body);
 // Those of `wanted` that are durable and intact in such a pack, or all if the step is published.
 Result<std::set<RecordVersion>> find_safe(Store& store, const StepName& step,

@@ -48,6 +48,7 @@ class WriteBack {
   // What senders have chosen this helper to pack, and is in no pack yet.
   [[nodiscard]] std::map<RunId, WaitingBytes> to_pack() const;
   [[nodiscard]] const StoreRoom& room() const { return room_; }
+  [[nodiscard]] ShardWatch& shards() { return shards_; }
   [[nodiscard]] StoreRoom& room() { return room_; }
 
  private:
