@@ -180,7 +180,7 @@ Task<Result<PackedBodies>> Rebuilder::look_in_store(const Round& round) {
     }
   }
   Result<PackedBodies> packed =
-      co_await shards_.around_silent_shards(Lane::kControl, find_packed_but_on, round.step, wanted, writers);
+      co_await shards_.around_silent_shards(Lane::kBulk, find_packed_but_on, round.step, wanted, writers);
   if (!packed) co_return packed;
   std::vector<RecordVersion> stored;
   for (const auto& [version, place] : *packed) {

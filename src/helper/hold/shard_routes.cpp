@@ -61,7 +61,13 @@ std::optional<ShardId> ShardRoutes::choose(uint64_t bytes, const std::set<ShardI
                                            uint64_t random) const {
   std::vector<const Known*> tier = best_tier(tried, now);
   if (tier.empty()) return std::nullopt;
-  const double usual = usual_pace(std::nullopt).value_or(kPaceOfAStranger);
+  // Being quicker than the middle one is mostly chance, and would draw every pack.
+  std::vector<double> paces;
+  for (const Known* shard : tier) {
+    if (shard->pace > 0) paces.push_back(shard->pace);
+  }
+  std::ranges::sort(paces);
+  const double usual = paces.empty() ? kPaceOfAStranger : paces[(paces.size() - 1) / 2];
   const auto time_on = [&](const Known* shard) {
     const bool is_fresh = now < std::max(shard->paced + kMemory, shard->rests_until);
     return std::max(is_fresh ? shard->pace : 0, usual) * static_cast<double>(shard->load + weight_of(bytes));
