@@ -44,10 +44,32 @@ def test_a_late_step_fits_in_a_bucket_with_a_quota(monkeypatch, make_pool):
         pool.down()
 
 
-def test_a_late_step_fits_though_one_shard_is_full(disk, make_pool, tmp_path):
-    store = f"shards://{tmp_path / 'wide'}|{disk / 'store'}"
-    (disk / "other").write_bytes(bytes(10 * MIB))
+def test_a_late_step_fits_though_every_shard_is_full(disk, make_pool):
+    store = f"shards://{disk / 'one'}|{disk / 'other'}"
     publish_after_a_gap(make_pool(4, "--store", store), store, 14)
+
+
+@pytest.mark.parametrize("kind", ["folders", "buckets"])
+def test_steps_behind_a_late_one_are_stored_though_one_shard_is_full(disk, make_pool, monkeypatch, tmp_path, kind):
+    def packed_bytes(bucket):
+        in_bucket = sum(len(body) for key, body in dict(bucket.objects).items() if key.endswith(".pack"))
+        return in_bucket + sum(file.stat().st_size for file in tmp_path.glob("wide/**/*.pack"))
+
+    with serve_bucket(monkeypatch) as wide, serve_bucket(monkeypatch) as narrow:
+        shards = (tmp_path / "wide", disk / "store") if kind == "folders" else (wide.location, narrow.location)
+        store = "shards://{}|{}".format(*shards)
+        pool = make_pool(4, "--store", store)
+        narrow.full = True
+        fill(disk / "other")
+        with leaving_gaps(pool) as client:
+            run = open_noise(client)
+            for step in range(1, 6):
+                save_step(run, step)
+            wait_until(lambda: packed_bytes(wide) >= 5 * BLOCKS * BLOCK.nbytes * 0.8, what="the packs")
+            assert not list((tmp_path / "wide").glob(".ballast/steps-*"))  # A folder tells its room.
+            save_step(run, 0)
+            assert np.array_equal(tidepool.results(store)["large"].wait(5, timeout=30)["f"][:32], BLOCK)
+        pool.down()
 
 
 def test_a_late_step_gets_in_though_later_ones_have_filled_the_disk_of_the_store_and_the_helpers(

@@ -40,21 +40,21 @@ bool lacks_piece(const std::vector<StoreEntry>& pieces, const std::string& name)
 using Pieces = std::vector<std::pair<std::string, uint64_t>>;
 
 // Each name has one size, and a larger ballast has all the pieces of a smaller one.
-Result<Pieces> missing_pieces(Store& shard, uint64_t bytes) {
-  return shard.list(kBallastFolder).map([bytes](const std::vector<StoreEntry>& pieces) {
-    Pieces missing;
-    for (uint64_t index = 0, size = kLeastPieceBytes, sum = 0; sum < bytes; ++index) {
-      if (std::string name = fmt::format("steps-{}", index); lacks_piece(pieces, name))
-        missing.emplace_back(std::move(name), size);
-      sum += size;
-      if (index % 2 == 1) size = std::min(2 * size, kMostPieceBytes);
-    }
-    return missing;
-  });
+Pieces missing_among(const std::vector<StoreEntry>& pieces, uint64_t bytes) {
+  Pieces missing;
+  for (uint64_t index = 0, size = kLeastPieceBytes, sum = 0; sum < bytes; ++index) {
+    if (std::string name = fmt::format("steps-{}", index); lacks_piece(pieces, name))
+      missing.emplace_back(std::move(name), size);
+    sum += size;
+    if (index % 2 == 1) size = std::min(2 * size, kMostPieceBytes);
+  }
+  return missing;
 }
 
 Result<bool> grow_in_shard(Store& shard, uint64_t bytes, uint64_t seed) {
-  const Result<Pieces> missing = missing_pieces(shard, bytes);
+  const Result<Pieces> missing = shard.list(kBallastFolder).map([&](const std::vector<StoreEntry>& pieces) {
+    return missing_among(pieces, bytes);
+  });
   if (!missing || missing->empty()) return missing.map([](const Pieces& /*none*/) { return true; });
   const auto& [name, size] = missing->front();
   return put_piece(shard, name, size, seed).map([] { return false; });
@@ -135,40 +135,51 @@ Result<> restore_control_ballast(Store& store) {
   return outcome;
 }
 
+// A pack goes wherever there is room, so the shards that are not full may have it all between them.
 Result<bool> has_step_ballast_of(Store& store, uint64_t bytes) {
-  const std::vector<Store*> shards = store.parts();
-  for (Store* shard : shards) {
-    const Result<Pieces> missing = missing_pieces(*shard, share_of_a_shard(bytes, shards.size()));
-    if (!missing || !missing->empty()) return missing.map([](const Pieces& /*some*/) { return false; });
+  std::vector<std::vector<StoreEntry>> listings;
+  for (Store* shard : store.parts()) {
+    Result<std::vector<StoreEntry>> pieces = shard->list(kBallastFolder);
+    if (!pieces) return fail(pieces.error());
+    listings.push_back(std::move(*pieces));
   }
-  return true;
+  for (size_t sharing = listings.size(); sharing > 0; --sharing) {
+    const auto has_its_share = [&](const std::vector<StoreEntry>& pieces) {
+      return missing_among(pieces, share_of_a_shard(bytes, sharing)).empty();
+    };
+    if (std::cmp_greater_equal(std::ranges::count_if(listings, has_its_share), sharing)) return true;
+  }
+  return false;
 }
 
 Result<bool> grow_step_ballast(Store& store, uint64_t bytes, uint64_t seed) {
-  const std::vector<Store*> shards = store.parts();
-  const uint64_t share = share_of_a_shard(bytes, shards.size());
+  std::vector<Store*> shards = store.parts();
   bool is_whole = true;
-  for (Store* shard : shards) {
-    const Result<bool> had_enough = grow_in_shard(*shard, share, seed);
-    if (!had_enough) return had_enough;
-    is_whole = is_whole && *had_enough;
+  for (size_t next = 0; next < shards.size();) {
+    const Result<bool> had_enough =
+        grow_in_shard(*shards[next], share_of_a_shard(bytes, shards.size()), seed);
+    if (!had_enough && (had_enough.error().code != Code::kNoSpace || shards.size() == 1)) return had_enough;
+    if (had_enough) {
+      is_whole = is_whole && *had_enough;
+      ++next;
+    } else {
+      shards.erase(shards.begin() + static_cast<ptrdiff_t>(std::exchange(next, 0)));
+    }
   }
   return is_whole;
 }
 
 // The room is shown first. If it was that of dropped ballast, the listing that follows tells.
 Result<bool> fits_beside_step_ballast(Store& store, uint64_t bytes, uint64_t ballast, uint64_t seed) {
-  const std::vector<Store*> shards = store.parts();
   const std::string name = fmt::format("trial-{:016x}", seed);
   const uint64_t size = (bytes / sizeof(uint64_t) + 1) * sizeof(uint64_t);
-  for (Store* shard : shards) {
-    const Result<Pieces> missing = put_piece(*shard, name, size, seed).and_then([&] {
-      return missing_pieces(*shard, share_of_a_shard(ballast, shards.size()));
-    });
+  Result<bool> fits = false;
+  for (Store* shard : store.parts()) {
+    fits = put_piece(*shard, name, size, seed).and_then([&] { return has_step_ballast_of(store, ballast); });
     if (const Result<> removed = shard->remove(piece_key(name)); !removed) return fail(removed.error());
-    if (!missing || !missing->empty()) return missing.map([](const Pieces& /*some*/) { return false; });
+    if (fits || fits.error().code != Code::kNoSpace) break;
   }
-  return true;
+  return fits;
 }
 
 Result<bool> has_step_ballast(Store& store) {

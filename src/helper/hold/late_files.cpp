@@ -12,9 +12,22 @@ constexpr Duration kHandingPatience = 300ms;
 constexpr Duration kTidyingPause = 2s;
 constexpr int kMostLooks = 4;  // At once. One at a shard that hangs keeps its thread.
 
-Result<> tidy_step(Store& store, const StepName& step) {
-  return tidy_if_published(store, step).and_then([&](bool /*is_published*/) {
-    return tidy_if_deleted(store, step);
+// The verdict on a step asks only the shards that its manifest names, and the loser of a hedge is on another.
+Result<> tidy_step(Store& store, const StepName& step, std::optional<ShardId> shard) {
+  const Result<Shards*> shards = store.shards();
+  if (!shards) return fail(shards.error());
+  Result<std::optional<Manifest>> manifest = fail(Code::kNotFound, "it is not needed");
+  if (*shards != nullptr) manifest = read_unchecked_manifest(store, step.run, step.step);
+  if (!manifest && !is_damage(manifest.error())) return fail(manifest.error());
+  return tidy_if_published(store, step).and_then([&](bool is_published) {
+    if (!is_published || !manifest) return tidy_if_deleted(store, step);
+    RunFolder folder(store, step.run);
+    const std::vector<std::string> kept = *manifest ? (*manifest)->files : std::vector<std::string>();
+    const Result<> tidied =
+        shard ? tidy_shard(store, *shard, step, kept) : remove_all_but(folder, step, kept);
+    return !tidied && is_removal(tidied.error())
+               ? Result<>()
+               : tidied.and_then([&] { return tidy_if_deleted(store, step); });
   });
 }
 
@@ -31,12 +44,12 @@ LateFiles::DutyRef LateFiles::add(const StepName& step) {
 
 std::shared_ptr<void> LateFiles::note_write(const StepName& step) { return add(step); }
 
-void LateFiles::look_later(const StepName& step) {
-  DutyRef& duty = tidying_[step];
+void LateFiles::look_later(const StepName& step, std::optional<ShardId> shard) {
+  DutyRef& duty = tidying_[{step, shard}];
   const bool is_new = !duty;
   if (is_new) duty = add(step);
   *duty = {step, node_.loop.now(), false, node_.loop.now() + kHungWrite};
-  if (is_new) scope_.spawn(tidy(duty));
+  if (is_new) scope_.spawn(tidy(duty, shard));
 }
 
 std::vector<LateFiles::DutyRef> LateFiles::duties() const {
@@ -59,7 +72,7 @@ void LateFiles::on_tidy_after_me(const TidyAfterMe& request, const Caller& calle
 }
 
 // Once when the writer has gone, and once more for a request that the store had taken whole by then.
-Task<> LateFiles::tidy(DutyRef duty) {
+Task<> LateFiles::tidy(DutyRef duty, std::optional<ShardId> shard) {
   for (Instant due = node_.loop.now() + kTidyingPause;;) {
     if (!node_.draining()) co_await hurry_.until(due);
     while (looks_ == kMostLooks) co_await looked_.until(Instant::max());
@@ -67,12 +80,12 @@ Task<> LateFiles::tidy(DutyRef duty) {
     const Instant last_look = duty->last_look;
     const bool is_last = began >= last_look || node_.draining();
     ++looks_;
-    const Result<> tidied = co_await node_.in_store(Lane::kControl, tidy_step, duty->step);
+    const Result<> tidied = co_await node_.in_store(Lane::kControl, tidy_step, duty->step, shard);
     --looks_;
     looked_.notify();
     const bool is_done = tidied ? is_last && duty->last_look == last_look : tidied.error().permanent();
     if (is_done || (!tidied && node_.draining())) {
-      tidying_.erase(duty->step);
+      tidying_.erase({duty->step, shard});
       // Others may reach the store.
       if (!is_done && !node_.directory.ring().empty()) co_await sleep(node_.loop, kHungWrite);
       co_return;

@@ -7,6 +7,7 @@ namespace tp {
 
 constexpr size_t kWorthAFile = 20;  // Records. The margin over 16 pays for manifests and remainders.
 constexpr uint64_t kMostPackBytes = uint64_t{48} << 20;
+constexpr int kWriters = 4;  // Of a helper. While some read records back, the others write.
 // Of a pack's headers, decoded. Its writer and each of its readers have them all in memory.
 constexpr uint64_t kMostIndexBytes = uint64_t{2} << 20;
 constexpr Duration kLongestWait = 90s;  // Longer than a slow burst and its stragglers.

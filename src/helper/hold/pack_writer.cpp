@@ -95,7 +95,6 @@ Task<Result<PackWord>> PackWriter::write(Order order) {
     if (!is_there || *is_there) {
       const RaceRef direct = new_race(Way::kShardAlone);
       Result<PackWord> word = co_await race(direct);
-      if (word) scope_.spawn(look_after(step));
       if (word || word.error().code != Code::kNoSpace) co_return word;
     }
   }
@@ -104,11 +103,11 @@ Task<Result<PackWord>> PackWriter::write(Order order) {
 }
 
 // A pack that lands after its step was tidied is its writer's to remove.
-Task<> PackWriter::look_after(StepName step) {
+Task<> PackWriter::look_after(StepName step, ShardId shard) {
   const std::shared_ptr<void> writing = late_files_.note_write(step);
   const std::optional<Result<bool>> is_late =
       co_await shards_.unless_ill(Needs::kCatalog, Lane::kBulk, has_manifest, step);
-  if (!is_late || *is_late != false) late_files_.look_later(step);
+  if (!is_late || *is_late != false) late_files_.look_later(step, shard);
 }
 
 std::optional<ShardId> PackWriter::next_shard(const Race& race) {
@@ -198,11 +197,13 @@ Task<> PackWriter::attempt(RaceRef race, size_t index) {
                   : why == Why::kTooSlow ? End::kOvertaken
                                          : End::kFailed;
   shards_.routes().note_ended(own.shard, race->bytes, now - own.began, end, now);
-  // The pack's winner looks at the step after it, and its writer tries again if none wins.
-  const bool has_looked = word && put.way == Way::kAsAnyFile;
-  const bool may_land_later = !word && word.error().code != Code::kNoSpace && end != End::kNeedless;
-  if (why != Why::kNot ? !has_looked : may_land_later && shards_.routes().is_sharded())
-    late_files_.look_later(step);
+  const bool may_have_landed = !word && word.error().code != Code::kNoSpace;
+  if (shards_.routes().is_sharded()) {
+    if (word) scope_.spawn(look_after(step, own.shard));
+    if (may_have_landed) late_files_.look_later(step, own.shard);
+  } else if (may_have_landed && why != Why::kNot) {
+    late_files_.look_later(step);  // After any other write, it or the pack's next has looked at the step.
+  }
   race->ends.push({index, std::move(word)});
 }
 

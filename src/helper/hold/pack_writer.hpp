@@ -29,7 +29,7 @@ class PackWriter {
   Task<Result<PackWord>> race(RaceRef race);
   [[nodiscard]] std::optional<ShardId> next_shard(const Race& race);
   void start(const RaceRef& race, ShardId shard);
-  Task<> look_after(StepName step);
+  Task<> look_after(StepName step, ShardId shard);
   Task<> attempt(RaceRef race, size_t index);
 
   Node& node_;

@@ -83,6 +83,15 @@ Result<uint64_t> ballast_before(Store& store, const StepName& step, uint64_t byt
   return ahead.map([&](double all) { return ballast_for(run->declaration, all); });
 }
 
+// Shards may share a file system, so only the emptiest counts.
+bool a_shard_has_free(Store& store, uint64_t bytes) {
+  const std::vector<Store*> parts = store.parts();
+  return parts.size() > 1 && std::ranges::any_of(parts, [&](Store* shard) {
+           const std::optional<StoreSpace> space = shard->space();
+           return space && space->free_bytes >= bytes;
+         });
+}
+
 // Earlier releases kept room for a step in its own folder.
 Result<> drop_filler(Store& store, const StepName& step) {
   const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(step.run, step.step));
@@ -110,6 +119,9 @@ Result<RoomFound> look_for_room(Store& store, const StepName& step, const RoomWa
   const Result<uint64_t> own = ballast_before(store, step, wanted.bytes);
   if (!own) return fail(own.error());
   const uint64_t all = *own + wanted.ballast_of_other_runs;
+  // Twice, so that there is still room to write the ballast once this no longer holds.
+  if (!wanted.has_lacked_room && a_shard_has_free(store, 2 * all + wanted.packs_under_way))
+    return RoomFound{*own};
   Result<bool> is_ready = has_step_ballast_of(store, all);
   if (is_ready == true && wanted.has_lacked_room && all > 0)
     is_ready = fits_beside_step_ballast(store, wanted.bytes, all, wanted.seed);

@@ -16,6 +16,7 @@ struct RoomWanted {
   uint64_t seed = 0;
   uint64_t ballast_of_other_runs = 0;
   bool has_lacked_room = false;  // So the store is likely to be full, and a next step to drop the ballast.
+  uint64_t packs_under_way = 0;  // The most bytes that all helpers may be writing.
 };
 
 struct RoomFound {

@@ -107,7 +107,8 @@ Task<Result<bool>> StoreRoom::make_for(StepName step, uint64_t bytes, bool has_l
   if (moves || ballast_.size() > ballast_.count(step.run)) is_scarce = co_await room_is_scarce();
   if (moves) ballast_.erase(step.run);
   if (moves && !is_scarce && node_.loop.now() >= wary_until_) co_return true;
-  RoomWanted wanted{bytes, node_.loop.random(), 0, has_lacked_room};
+  RoomWanted wanted{bytes, node_.loop.random(), 0, has_lacked_room,
+                    kWriters * kMostPackBytes * node_.directory.helpers().size()};
   std::erase_if(ballast_, [this](const auto& item) { return !node_.directory.run(item.first); });
   // Otherwise one run's ballast does for all.
   for (const auto& [run, its] : ballast_)

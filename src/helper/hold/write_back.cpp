@@ -12,7 +12,6 @@ namespace {
 
 using Needs = ShardWatch::Needs;
 
-constexpr int kWriters = 4;  // While some read records back, the others write.
 // A small pack takes the time of its requests, and little memory. So more may be on their way.
 constexpr int kWritersOfSmallPacks = 12;
 constexpr uint64_t kSmallPackBytes = uint64_t{512} << 10;
