@@ -59,10 +59,10 @@ def test_steps_behind_a_late_one_are_stored_though_one_shard_is_full(disk, make_
         shards = (tmp_path / "wide", disk / "store") if kind == "folders" else (wide.location, narrow.location)
         store = "shards://{}|{}".format(*shards)
         pool = make_pool(4, "--store", store)
-        narrow.full = True
-        fill(disk / "other")
         with leaving_gaps(pool) as client:
             run = open_noise(client)
+            narrow.full = True
+            fill(disk / "other")
             for step in range(1, 6):
                 save_step(run, step)
             wait_until(lambda: packed_bytes(wide) >= 5 * BLOCKS * BLOCK.nbytes * 0.8, what="the packs")
