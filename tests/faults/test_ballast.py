@@ -50,14 +50,14 @@ def test_a_late_step_fits_though_every_shard_is_full(disk, make_pool):
 
 
 @pytest.mark.parametrize("kind", ["folders", "buckets"])
-def test_steps_behind_a_late_one_are_stored_though_one_shard_is_full(disk, make_pool, monkeypatch, tmp_path, kind):
+def test_steps_behind_a_late_one_pass_a_full_shard_by(disk, make_pool, monkeypatch, tmp_path, kind):
     def packed_bytes(bucket):
         in_bucket = sum(len(body) for key, body in dict(bucket.objects).items() if key.endswith(".pack"))
         return in_bucket + sum(file.stat().st_size for file in tmp_path.glob("wide/**/*.pack"))
 
     with serve_bucket(monkeypatch) as wide, serve_bucket(monkeypatch) as narrow:
-        shards = (tmp_path / "wide", disk / "store") if kind == "folders" else (wide.location, narrow.location)
-        store = "shards://{}|{}".format(*shards)
+        folders, buckets = f"{tmp_path / 'wide'}|{disk / 'store'}", f"{wide.location}|{narrow.location}"
+        store = "shards://" + (folders if kind == "folders" else buckets)
         pool = make_pool(4, "--store", store)
         with leaving_gaps(pool) as client:
             run = open_noise(client)

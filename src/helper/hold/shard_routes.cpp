@@ -151,6 +151,8 @@ std::vector<ShardId> ShardRoutes::begin_probes(bool all, Instant now) {
     const bool may_tell_room = shard.space || (!shard.probes.ended && shard.paced != Instant::min());
     if (all || shard.is_in_doubt || shard.probes.has_failed) {
       ask(id, shard.probes, kShardPatience);
+    } else if (shard.rest > 0s) {
+      ask(id, shard.probes, kTablePeriod);
     } else if (may_tell_room) {
       ask(id, shard.probes, kSpacePeriod);
     }
@@ -166,6 +168,7 @@ void ShardRoutes::note_probe(ShardId shard, const Result<ShardProbe>& probe, Ins
   if (shard != kCatalog) {
     shards_.at(shard).is_in_doubt = false;
     shards_.at(shard).space = probe->space;
+    if (was_slow) rest(shards_.at(shard), now);
     return;
   }
   // Packs may be what delays it.

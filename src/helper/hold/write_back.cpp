@@ -454,7 +454,10 @@ std::vector<HeldRef> WriteBack::start_flush(const Flush& request) {
 }
 
 void WriteBack::flush(const Flush& request, const Caller& caller) {
-  for (const std::string& pack : request.unfit) shards_.doubt(shard_in_name(pack));
+  for (const std::string& pack : request.unfit) {
+    shards_.doubt(shard_in_name(pack));
+    late_files_.look_later(request.step, shard_in_name(pack));  // The assembler may leave before it can tidy.
+  }
   kept_.bring_back(request.step, request.unfit);
   if (kept_.is_bringing_back(request.step)) return scope_.spawn(flush_once_back(request, caller));
   std::vector<HeldRef> awaited = start_flush(request);
