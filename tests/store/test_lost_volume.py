@@ -59,3 +59,16 @@ def test_witnesses_are_tidied_away(make_pool, s3_server):
     assert_published(location, [0, 1, 2])
     volume = next((s3_server.dir / "data/tidepool").glob("witnesses-*"))
     wait_until(lambda: not list(volume.rglob("*.witness")), 45)
+
+
+def test_a_pack_that_lands_on_a_shard_s_other_volume_is_written_again(make_pool, monkeypatch):
+    with serve_bucket(monkeypatch) as catalog, serve_bucket(monkeypatch) as shard:
+        store = f"shards://{catalog.location}|{shard.location}"
+        pool = make_pool(3, "--store", store)
+        run = open_run(pool.file, run="r")
+        wrong = {}
+        shard.volume = lambda method, key: wrong if key.endswith(".pack") else shard.objects
+        for step in range(8):
+            save(run, step)
+        assert_published(store, list(range(8)))
+        assert keys_with(dict(shard.written), ".pack")

@@ -4,6 +4,7 @@
 
 #include "common/format/layout.hpp"
 #include "common/store/forwarding_store.hpp"
+#include "common/store/shards.hpp"
 
 namespace tp {
 namespace {
@@ -62,6 +63,17 @@ Result<bool> grow_in_shard(Store& shard, uint64_t bytes, uint64_t seed) {
 
 uint64_t share_of_a_shard(uint64_t bytes, size_t shards) {
   return std::min(bytes, bytes / shards + kShardSkewBytes);
+}
+
+// A catalog that lies apart from the shards takes no packs.
+std::vector<Store*> parts_with_packs(Store& store) {
+  std::vector<Store*> parts = store.parts();
+  const Result<std::vector<ShardInfo>> table = known_shards(store);
+  const auto is_also_catalog = [](const ShardInfo& one) {
+    return one.has_catalog && one.state == ShardState::kActive;
+  };
+  if (parts.size() > 1 && table && std::ranges::none_of(*table, is_also_catalog)) parts.erase(parts.begin());
+  return parts;
 }
 
 // The smallest pieces first. False if there was none.
@@ -135,10 +147,18 @@ Result<> restore_control_ballast(Store& store) {
   return outcome;
 }
 
+// Shards may share a file system, so only the emptiest counts.
+bool a_shard_has_free(Store& store, uint64_t bytes) {
+  return store.parts().size() > 1 && std::ranges::any_of(parts_with_packs(store), [&](Store* shard) {
+           const std::optional<StoreSpace> space = shard->space();
+           return space && space->free_bytes >= bytes;
+         });
+}
+
 // A pack goes wherever there is room, so the shards that are not full may have it all between them.
 Result<bool> has_step_ballast_of(Store& store, uint64_t bytes) {
   std::vector<std::vector<StoreEntry>> listings;
-  for (Store* shard : store.parts()) {
+  for (Store* shard : parts_with_packs(store)) {
     Result<std::vector<StoreEntry>> pieces = shard->list(kBallastFolder);
     if (!pieces) return fail(pieces.error());
     listings.push_back(std::move(*pieces));
@@ -153,7 +173,7 @@ Result<bool> has_step_ballast_of(Store& store, uint64_t bytes) {
 }
 
 Result<bool> grow_step_ballast(Store& store, uint64_t bytes, uint64_t seed) {
-  std::vector<Store*> shards = store.parts();
+  std::vector<Store*> shards = parts_with_packs(store);
   bool is_whole = true;
   for (size_t next = 0; next < shards.size();) {
     const Result<bool> had_enough =
@@ -174,7 +194,7 @@ Result<bool> fits_beside_step_ballast(Store& store, uint64_t bytes, uint64_t bal
   const std::string name = fmt::format("trial-{:016x}", seed);
   const uint64_t size = (bytes / sizeof(uint64_t) + 1) * sizeof(uint64_t);
   Result<bool> fits = false;
-  for (Store* shard : store.parts()) {
+  for (Store* shard : parts_with_packs(store)) {
     fits = put_piece(*shard, name, size, seed).and_then([&] { return has_step_ballast_of(store, ballast); });
     if (const Result<> removed = shard->remove(piece_key(name)); !removed) return fail(removed.error());
     if (fits || fits.error().code != Code::kNoSpace) break;

@@ -28,4 +28,8 @@ Result<bool> fits_beside_step_ballast(Store& store, uint64_t bytes, uint64_t bal
 Result<bool> has_step_ballast(Store& store);
 Result<> drop_step_ballast(Store& store);
 
+// True if the store has shards, and one of them tells that it has so much room. That can stand in for
+// ballast.
+bool a_shard_has_free(Store& store, uint64_t bytes);
+
 }  // namespace tp

@@ -83,15 +83,6 @@ Result<uint64_t> ballast_before(Store& store, const StepName& step, uint64_t byt
   return ahead.map([&](double all) { return ballast_for(run->declaration, all); });
 }
 
-// Shards may share a file system, so only the emptiest counts.
-bool a_shard_has_free(Store& store, uint64_t bytes) {
-  const std::vector<Store*> parts = store.parts();
-  return parts.size() > 1 && std::ranges::any_of(parts, [&](Store* shard) {
-           const std::optional<StoreSpace> space = shard->space();
-           return space && space->free_bytes >= bytes;
-         });
-}
-
 // Earlier releases kept room for a step in its own folder.
 Result<> drop_filler(Store& store, const StepName& step) {
   const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(step.run, step.step));

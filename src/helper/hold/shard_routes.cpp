@@ -178,6 +178,7 @@ void ShardRoutes::note_probe(ShardId shard, const Result<ShardProbe>& probe, Ins
 }
 
 bool ShardRoutes::is_silent(ShardId shard, Instant now) const {
+  if (shard != kCatalog && has_catalog(shard) && is_silent(kCatalog, now)) return true;
   const Probes& probes = shard == kCatalog ? catalog_ : shards_.at(shard).probes;
   return probes.has_failed || (probes.asked && now - *probes.asked >= kShardPatience);
 }
