@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
-
 namespace tp {
 namespace {
 
@@ -21,6 +19,13 @@ class Shards4 : public ::testing::Test {
   void write(ShardId shard, Duration took, End end = End::kWritten) {
     routes.note_begun(shard, kPack);
     routes.note_ended(shard, kPack, took, end, now);
+  }
+  // The others answer at once. True if that one was asked.
+  bool probe_all_but(ShardId silent) {
+    std::vector<ShardId> asked = routes.begin_probes(true, now);
+    const bool is_asked = std::erase(asked, silent) > 0;
+    for (const ShardId shard : asked) routes.note_probe(shard, ShardProbe(), now);
+    return is_asked;
   }
   // How many of 1,000 packs each would get.
   std::map<ShardId, int> shares(const std::set<ShardId>& tried = {}) const {
@@ -57,14 +62,14 @@ TEST_F(Shards4, ASlowShardDoesNotSetItsOwnStandard) {
 
 TEST_F(Shards4, ASilentShardIsTriedOnlyByProbesUntilItAnswersAndThenByOnePack) {
   routes.note_late(1, now);
-  EXPECT_EQ(std::ranges::count(routes.begin_probes(false, now), 1), 1);
+  EXPECT_TRUE(probe_all_but(1));
   now += 1h;
-  EXPECT_EQ(std::ranges::count(routes.begin_probes(true, now), 1), 0);  // One thread hangs, and no more.
-  EXPECT_EQ(routes.silent_shards(now).count(1), 1);
-  for (const ShardId other : {ShardId{0}, ShardId{2}, ShardId{3}})
-    routes.note_probe(other, ShardProbe(), now);
+  EXPECT_FALSE(probe_all_but(1));  // One thread hangs, and no more.
+  EXPECT_EQ(routes.silent_shards(now), std::set<ShardId>{1});
   EXPECT_FALSE(shares().contains(1));
   routes.note_probe(1, ShardProbe(), now);
+  EXPECT_FALSE(shares().contains(1));  // That answer was slow.
+  now += 30s;
   EXPECT_TRUE(shares().contains(1));
   for (ShardId shard = 0; shard < 4; ++shard) routes.note_begun(shard, kPack);
   EXPECT_FALSE(shares().contains(1));
@@ -93,9 +98,9 @@ TEST_F(Shards4, InAnOverloadTheOneShardThatWasOnTimeDoesNotGetEverything) {
 }
 
 TEST_F(Shards4, TheCatalogsShardRestsWhileTheCatalogIsSlow) {
-  routes.begin_probes(false, now);
+  EXPECT_TRUE(probe_all_but(kCatalog));
   now += 1s;
-  for (ShardId shard = 0; shard < 4; ++shard) routes.note_probe(shard, ShardProbe(), now);
+  EXPECT_EQ(routes.silent_shards(now), std::set<ShardId>{0});
   routes.note_probe(kCatalog, ShardProbe(), now);
   EXPECT_EQ(shares().size(), 3);
   EXPECT_FALSE(shares().contains(0));
