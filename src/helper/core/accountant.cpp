@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/wording.hpp"
+#include "common/store/shards.hpp"
 
 namespace tp {
 namespace {
@@ -22,7 +23,9 @@ struct UserLimits {
 };
 
 UserLimits read_user_limits(Store& store, const std::string& user) {
-  return {read_user_setting<Quota>(store, user), store.space(), store.parts().size()};
+  const std::vector<ShardInfo> shards = known_shards(store).value_or(std::vector<ShardInfo>());
+  const size_t active = std::ranges::count(shards, ShardState::kActive, &ShardInfo::state);
+  return {read_user_setting<Quota>(store, user), store.space(), std::max<size_t>(active, 1)};
 }
 
 }  // namespace

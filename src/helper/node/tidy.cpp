@@ -4,6 +4,7 @@
 #include "common/store/manifest_marks.hpp"
 #include "common/store/results.hpp"
 #include "common/store/run_files.hpp"
+#include "common/store/step_listing.hpp"
 
 namespace tp {
 namespace {
@@ -55,9 +56,9 @@ Result<bool> clear_if_deleted(Store& store, const StepName& step) {
 }
 
 Result<> remove_all_but(RunFolder& store, const StepName& step, const std::vector<std::string>& kept) {
-  return store.list(layout::step_folder(step.run, step.step))
-      .and_then([&](const std::vector<StoreEntry>& files) {
-        return remove_each(store, step, names_other_than(files, kept));
+  return list_answering(store, layout::step_folder(step.run, step.step))
+      .and_then([&](const PartialListing& files) {
+        return remove_each(store, step, names_other_than(files.entries, kept));
       });
 }
 

@@ -4,6 +4,7 @@
 #include "common/store/lasting_attributes.hpp"
 #include "common/store/packed_parts.hpp"
 #include "common/store/results.hpp"
+#include "common/store/step_listing.hpp"
 
 namespace tp {
 namespace {
@@ -34,16 +35,17 @@ Result<PartSum> read_attributes_of_pack(Store& store, const std::string& key) {
 Result<> take_wanted_from_packs(Store& store, const RunId& run, StepIndex step, RepeatedAttributes& wanted,
                                 StepAttributes& values) {
   if (wanted.empty()) return {};
-  const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(run, step));
+  const Result<PartialListing> files = list_answering(store, layout::step_folder(run, step));
   if (!files) return fail(files.error());
-  for (const StoreEntry& file : *files) {
+  for (const StoreEntry& file : files->entries) {
     if (wanted.empty() || !file.name.ends_with(".pack")) continue;
     const Result<PartSum> sum = read_attributes_of_pack(store, layout::step_file(run, step, file.name));
     if (!sum && !is_damage(sum.error())) return fail(sum.error());
     if (!sum) continue;
     for (const GivenAttributes& given : sum->attributes) take_wanted(given.attributes, wanted, values);
   }
-  return {};
+  const std::optional<Error>& away = files->away;
+  return away && !wanted.empty() ? fail(*away) : Result<>();
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "common/format/layout.hpp"
 #include "common/store/owners.hpp"
 #include "common/store/step_digests.hpp"
+#include "common/store/step_listing.hpp"
 #include "helper/node/tidy.hpp"
 #include "helper/upkeep/outputs.hpp"
 #include "results/reader/decisions.hpp"
@@ -82,10 +83,11 @@ Result<WindowReceipt> examine_window(const Run& target, StepIndex index) {
   const std::string folder = layout::step_folder(target.id(), index);
   const Result<std::optional<Manifest>> manifest = read_manifest(store, target.declaration(), index);
   if (!manifest || !*manifest) return manifest ? Result<WindowReceipt>() : fail(manifest.error());
-  const Result<std::vector<StoreEntry>> files = store.list(folder);
+  const Result<PartialListing> files = list_beside(store, folder, (*manifest)->files);
   if (!files) return fail(files.error());
+  if (const std::optional<Error>& away = files->away) return fail(*away);
   const Result<bool> is_sound =
-      has_all_files(**manifest, *files) ? true : is_deleted(store, target.info(), **manifest);
+      has_all_files(**manifest, files->entries) ? true : is_deleted(store, target.info(), **manifest);
   if (!is_sound) return fail(is_sound.error());
   if (!*is_sound) return fail(Code::kCorrupt, "the store has lost a file of {}", folder);
   WindowReceipt receipt;
