@@ -36,14 +36,13 @@ Result<> race_two_creates(Store& store, const std::string& key) {
 }  // namespace
 
 Result<> check_exclusive_create(Store& store, int races) {
-  for (Store* part : store.parts()) {
-    for (int race = 0; race < races; ++race) {
-      const std::string key = ".probe-" + random_name();
-      auto raced = race_two_creates(*part, key);
-      auto removed = part->remove(key);
-      if (!raced) return raced;
-      if (!removed) return removed;
-    }
+  Store& catalog = *store.parts().front();
+  for (int race = 0; race < races; ++race) {
+    const std::string key = ".probe-" + random_name();
+    auto raced = race_two_creates(catalog, key);
+    auto removed = catalog.remove(key);
+    if (!raced) return raced;
+    if (!removed) return removed;
   }
   return {};
 }

@@ -4,7 +4,7 @@
 
 namespace tp {
 
-// Races two creates of one key on each part of the store, so many times. kInvalid if both win. Any number of
+// Races two creates of one key in the store's catalog, so many times. kInvalid if both win. Any number of
 // processes may check at once.
 Result<> check_exclusive_create(Store& store, int races = 1);
 

@@ -1,6 +1,7 @@
 #include "common/store/shard_markers.hpp"
 
 #include "common/format/envelope.hpp"
+#include "common/store/exclusive.hpp"
 
 namespace tp {
 namespace {
@@ -25,6 +26,7 @@ Result<> put_shard_marker(Store& shard, const ShardMarker& marker, const char* k
 }
 
 Result<ShardMarker> claim_shard(Store& shard, const ShardMarker& marker) {
+  if (const Result<> exclusive = check_exclusive_create(shard); !exclusive) return fail(exclusive.error());
   const Result<bool> created = shard.create(kShardMarker, {wrap(FileKind::kShardMarker, marker)});
   if (!created) return fail(created.error());
   if (*created) return marker;

@@ -25,7 +25,8 @@ struct ShardMarker {
 
 Result<std::optional<ShardMarker>> read_shard_marker(Store& shard, const char* key = kShardMarker);
 Result<> put_shard_marker(Store& shard, const ShardMarker& marker, const char* key = kShardMarker);
-// Creates it. Returns the marker that is there afterwards, which may be another.
+// Creates it, if the shard does that exclusively. Returns the marker that is there afterwards, which may be
+// another.
 Result<ShardMarker> claim_shard(Store& shard, const ShardMarker& marker);
 // kInvalid unless they are of one store and one id.
 Result<> check_shard_marker(const std::string& location, const ShardMarker& found,

@@ -70,7 +70,7 @@ class Account {
   [[nodiscard]] uint64_t used_bytes() const { return std::max({expected_, seen_before_, seen_bytes()}); }
 
   std::optional<uint64_t> quota_bytes;
-  // Of the fullest shard, without what is not Tidepool's. If it is tight, note_stored() is of the same time.
+  // Of the mean shard, without what is not Tidepool's. If it is tight, note_stored() is of the same time.
   std::optional<StoreSpace> space;
   size_t shards = 1;
   size_t helpers = 1;
