@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 import subprocess
+import threading
 
 import numpy as np
 import pytest
@@ -198,22 +199,19 @@ def test_opening_and_reading_ask_no_shard_that_they_do_not_need(make_pool, monke
         assert asked == []
 
 
-@pytest.mark.parametrize("is_forgotten", [False, True])
-def test_a_run_goes_on_after_a_restart_although_its_last_steps_shard_is_lost(make_pool, store, tmp_path, is_forgotten):
-    pool = make_pool(3, "--store", store, "--catalog", tmp_path / "catalog")
-    with tidepool.connect(pool.file) as client:
-        write(client.open("jet", "0", writer=0, writers=1), range(3))
-    wait_until(lambda: len(list(tmp_path.glob("catalog/jet/0/*/manifests/*.ok"))) == 3, 60, "three steps")
-    pool.kill()
-    lost = next(id_ for id_, name in enumerate("abc") if 2 in steps_on(tmp_path / name))
-    shutil.rmtree(tmp_path / "abc"[lost])
-    if is_forgotten:
-        pool.run("shards", "forget", lost)
-    pool.up(4)
-    with tidepool.connect(pool.file) as client:
-        sim = client.open("jet", "0", writer=0, writers=1)
-        write(sim, range(3, 9))
-        sim.finish(8, 60)
-    run = tidepool.results(store)["jet"]
-    assert run.steps() == list(range(9))
-    assert [run[number]["u"][0] for number in range(3, 9)] == list(range(3, 9))
+def test_a_silent_first_shard_holds_up_no_command(make_pool, monkeypatch, tmp_path):
+    with serve_bucket(monkeypatch) as bucket:  # Its requests may take 120 s.
+        store = f"shards://{bucket.location}|{tmp_path}/b"
+        pool = make_pool(3, "--store", store, "--catalog", tmp_path / "catalog")
+        write_run(pool, "jet", 3)
+        pool.down()
+        ended = threading.Event()
+        bucket.before_answer = lambda method, key: ended.wait()
+        try:
+            assert "jet" in run_tidepool("expire", store, "jet", timeout=60).stdout
+            shards = json.loads(pool.run("shards", "--json", timeout=60).stdout)["shards"]
+            assert [shard["error"] is None for shard in shards] == [False, True]
+            pool.run("shards", "forget", 0, timeout=60)
+            assert json.loads(pool.run("ls", "--json", timeout=60).stdout)[0]["steps"] == [0, 1, 2]
+        finally:
+            ended.set()
