@@ -103,7 +103,8 @@ def test_after_a_loss_fsck_names_just_the_steps_that_had_files_there(make_pool, 
     def named(as_what):
         done = run_tidepool("fsck", store, check=False)
         assert done.returncode == 1
-        return {int(line.split()[2]) for line in done.stdout.splitlines() if as_what in line and " step " in line}
+        lines = [line for line in done.stdout.splitlines() if as_what in line and " step " in line]
+        return {int(line.split()[2]) for line in lines}
 
     assert json.loads(run_tidepool("ls", store, "--json").stdout)[0]["steps"] == list(range(30))
     assert (named("could not be checked"), named("is damaged")) == (lost, set())
