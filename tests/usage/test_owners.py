@@ -72,9 +72,13 @@ class Centre:
     def readers(self, name):
         """Each account must reach either all of the simulation's results on every shard, or none."""
         found = set()
+        # A shard gets the folder with its first file.
+        used = self.run("service", "find", *self.roots, "-maxdepth", "1", "-name", name,
+                        "-printf", "%h ").stdout
+        assert self.roots[0] in used.split()
         for account in PEOPLE:
             shown = self.read(account, "show", name)
-            for root in self.roots:
+            for root in used.split():
                 walk = self.run(account, "find", f"{root}/{name}", "!", "-readable", "!", "-name", ".*",
                                 check=False).stdout
                 assert walk.split() == ([] if shown.returncode == 0 else [f"{root}/{name}"]), shown.stderr
@@ -242,3 +246,22 @@ def test_a_token_deletes_only_its_own_results_and_needs_no_store(make_pool, monk
         if kind == "s3":
             assert "bucket's policy" in run_tidepool("share", ann, check=False).stderr
         pool.kill()
+
+
+def test_a_shard_that_is_added_keeps_its_files_private(centre):
+    centre.up(SHARDS)
+    centre.write("ann", "jet")
+    centre.order("ann", "share", "jet", "--add", "bo")
+    centre.operate("shards", "add", "/mnt/home/d")
+    centre.roots.append("/mnt/home/d")
+    for run in range(1, 40):
+        centre.write("ann", "jet", run=str(run))
+        if centre.run("service", "test", "-d", "/mnt/home/d/jet", check=False).returncode == 0:
+            break
+    else:
+        pytest.fail("no file went to the added shard")
+    assert centre.readers("jet") == {"ann", "bo"}
+    for shard in 1, 2:
+        centre.operate("shards", "retire", shard)
+    assert centre.readers("jet") == {"ann", "bo"}
+    assert centre.read("bo", "fsck", "jet").returncode == 0
