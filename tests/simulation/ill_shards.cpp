@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kPeriod = 500ms;
 constexpr Duration kIllFor = 40s;
 constexpr Duration kMostLag = 4s;
+constexpr Duration kMostLagOfAnAnalysis = 30s;  // It reads the packs, and waits for their shards.
 // A manifest that is on its way at a loss cannot be called back.
 constexpr Duration kManifestsFlight = 1s;
 
@@ -18,11 +19,16 @@ std::vector<Duration> step_times(Duration until) {
   return times;
 }
 
+bool is_analysed(const Scene& scene, const RunId& run) {
+  return wants_analysis(scene.history.runs.at(run).declaration.fields.front());
+}
+
 Task<> keeps_up(Scene& scene, RunId run, Instant began, Duration during) {
+  const Duration most_lag = is_analysed(scene, run) ? kMostLagOfAnAnalysis : kMostLag;
   for (const Instant end = scene.loop.now() + during; scene.loop.now() < end;) {
     co_await sleep(scene.loop, kPeriod);
     const StepIndex published = scene.history.runs.at(run).durable_steps;
-    scene.scheduler.require(scene.loop.now() < began + kPeriod * static_cast<int>(published) + kMostLag,
+    scene.scheduler.require(scene.loop.now() < began + kPeriod * static_cast<int>(published) + most_lag,
                             "ill_shard_holds_up_no_step", "step {} is not published", published);
   }
 }
@@ -59,7 +65,8 @@ Task<> play_lost_shard(Scene& scene, Ending& ending, ShardId lost, RunId steady,
   ranks.pop_back();
   scene.add_ranks(std::move(ranks));
   co_await sleep(scene.loop, 4s);
-  const Undo gone = (random.chance(0.5) ? shard.hung : shard.down).impose();
+  // An analysis goes on only once its read has failed.
+  const Undo gone = (random.chance(0.5) && !is_analysed(scene, steady) ? shard.hung : shard.down).impose();
   scene.scheduler.trace("FAULT shard {}: lost", lost);
   co_await sleep(scene.loop, kManifestsFlight);
   std::map<RunId, StepIndex> published;
