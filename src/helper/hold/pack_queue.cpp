@@ -55,7 +55,7 @@ std::optional<PackQueue::DueStep> PackQueue::next(Choice choice, Instant now) co
 // Writers take different steps, so the one that is served need not have the lowest turn.
 void PackQueue::charge(const StepName& step, uint64_t bytes, Instant now) {
   const std::string& user = runs_.at(step.run).user;
-  Turns<RunId>& turns = runs_turns_[user];
+  FairTurns<RunId>& turns = runs_turns_[user];
   uint64_t lowest_of_users = users_turns_.of(user);
   uint64_t lowest_of_runs = turns.of(step.run);
   for (const auto& [id, run] : runs_) {

@@ -15,7 +15,7 @@ namespace tp {
 
 // Start-time fair queueing: the one with the lowest turn goes next. Waiting for nothing earns nothing.
 template <class Key>
-class Turns {
+class FairTurns {
  public:
   [[nodiscard]] uint64_t of(const Key& key) const { return ahead_.contains(key) ? ahead_.at(key) : now_; }
   // `lowest` is the lowest turn of those that wait.
@@ -74,8 +74,8 @@ class PackQueue {
 
   Orders all_;
   std::map<RunId, Run> runs_;
-  Turns<std::string> users_turns_;
-  std::map<std::string, Turns<RunId>> runs_turns_;  // By user.
+  FairTurns<std::string> users_turns_;
+  std::map<std::string, FairTurns<RunId>> runs_turns_;  // By user.
 };
 
 }  // namespace tp
