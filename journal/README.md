@@ -189,6 +189,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Marking the runs of earlier releases, once](upgrade-once.md)
 - [The ledger's chain lies apart from the run's folder](chain-apart-from-the-folder.md)
 - [Telling an old copy of the store, and a lost marker](counts-in-the-store.md)
+- [Telling a moved folder from a copy of a pool](generation.md)
 - [A second check against the promises](second-check.md)
 - [The last check against the promises](final-check.md)
 - [A check of whole steps, two failures, quotas and ADIOS2](third-check.md)

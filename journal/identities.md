@@ -7,7 +7,7 @@
 | Record the store's id | Needed, but a copy has the same id |
 | Record its location | Refuses a store that was moved, a local pool's moved folder, and a new gateway |
 | Leave a file in the store for each folder | A later copy has that too, and lost folders leave litter |
-| Record both, and when the location changes, write a new file there and look for it at the old one | Chosen. It refuses only while two stores with that id exist |
+| Record both, and when the location changes, write a new file there and look for it at the old one | Built first. It missed a copy whose original was out of reach, and [counts](counts-in-the-store.md) have replaced it |
 
 The first three were weighed and not built. The store is recorded only once the helper has proved it to its fellows, or a newcomer that met an empty bucket would be tied to that.
 

@@ -11,10 +11,12 @@ So a send was still SAVED while the copies of the members were starting. It was 
 "Has listed" and not "lists", so that sends go on while etcd is emptied. A helper that has only just joined tries again until two members have heard of it, and counts as a slow one meanwhile.
 `open` still waits for the handover of an epoch with another name, since that is what finds the conflict.
 
-**The copied leases** still led ranks to the first pool's helpers for some seconds. Now a helper that checks a newcomer's store also says if its etcd lacks the newcomer's lease. The newcomer proves with a mark that they have two etcds, and ends the copied leases before it joins. That costs a read of etcd where the fellow's copy lags. By reading, a rank that asks the newcomer for the view in the moment before that still gets the copied one.
+**The copied leases** still led ranks to the first pool's helpers for some seconds. Now a helper that checks a newcomer's store also says if its etcd lacks the newcomer's lease. The newcomer proves with a mark that they have two etcds, and ends the copied leases before it joins. That costs a read of etcd where the fellow's copy lags.
 
-**Tests.** Three in `tests/cli/test_pool_identity.py` hold the window open: by pausing the copy's etcd, by hanging its members' start, and with a backup. Each got SAVED before its fix.
-A fourth is for the leases. It puts the first pool's leased keys back in the copy's etcd with no lease, so the window stays open however slowly the copy starts.
+**A rank that asked before the newcomer had joined** still got the copied view. Now a helper with [a copied folder](../generation.md) does not listen at all. One with a new folder gives no view until it has joined, unless etcd lists its id at its own address, which no helper of another pool can have had.
+So seeds that restart and cannot join, as while etcd is out of space, still lead new jobs to the pool.
+
+**Tests.** Two in `tests/cli/test_pool_identity.py` hold the window open: by hanging the start of the copy's members, and with a backup. Each got SAVED before its fix. `test_a_newcomer_on_a_copy_of_etcd_leads_no_rank_to_the_first_pool` is for the view.
+Another is for the leases. It puts the first pool's leased keys back in the copy's etcd with no lease, so the window stays open however slowly the copy starts.
 
 **What is left.** A rank whose copied pool file names the first pool's seeds speaks to no process of the copy, and has the first pool's key, so nothing can tell it from that pool's own.
-For a rank that does ask the newcomer, the newcomer could withhold its view until it has joined. That was not tried: seeds that cannot join, as while etcd is out of space, would then keep every new job from a pool that works.

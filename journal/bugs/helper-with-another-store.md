@@ -22,9 +22,11 @@ Passing only the awaited records on was considered, and would have left the ledg
 
 **A newcomer with no route to its fellows took the anchor,** and shut them out of the store for 5 s. It took any failure to connect for the end of a process. Now only a refused or reset connection counts, or another incarnation at the address. A firewall that refuses connections still looks like that.
 
-**A helper with the wrong store that started first** made the right ones refuse. Each entry in etcd now has its helper's store, and nobody becomes the anchor while a helper that has not drained had another. A copy has the same id, so the entry has the store's location too, and a newcomer waits if it finds the original there.
-After a clean stop nothing is at stake, and the first store counts. A pool gets a new store by just the same steps, so no rule can refuse the one and allow the other. The test is `test_a_newcomer_with_another_store_does_not_shut_out_a_killed_pool`.
-That leaves the right helpers refusing until the wrong one is drained, for which `test_a_helper_with_the_wrong_store_does_not_shut_out_a_stopped_pool` is expected to fail. Letting a larger group of newcomers oust it is not safe: it may have taken blocks for its store by then.
+**A helper with the wrong store that started first** made the right ones refuse. Each entry in etcd now has its helper's store, and nobody becomes the anchor while a helper that has not drained had another. A copy has the same id, so the entry has the store's location too, and a newcomer with another location waits for one of those helpers.
+The test is `test_a_newcomer_with_another_store_does_not_shut_out_a_killed_pool`.
+
+**After a clean stop** the first store still counted, since a pool got a new store by just the same steps. Now [etcd keeps the store's id](../generation.md), and a new store takes `tidepool take-over`. The test is `test_a_helper_with_the_wrong_store_does_not_shut_out_a_stopped_pool`.
+A copy of a stopped pool's store has its id, and is how a store is moved or restored, so it still counts if its helper starts first.
 
 **Tests.** `tests/cli/test_other_stores.py`, `tests/cli/test_missing_mounts.py`, `tests/faults/test_cut_off_newcomer.py`, and the full store in `tests/store/test_slow_restart.py`.
 

@@ -10,5 +10,9 @@
 
 **Cost.** After a right jump of a local pool's clock, as when a laptop wakes, its steps expire that much later until the pool restarts.
 
-**Left.** Where there is only one machine, and its clock is wrong as the pool or the command starts, steps expire early. `test_a_local_pool_that_starts_with_a_wrong_clock_keeps_fresh_steps` is expected to fail.
-Within one boot that has a fix: a step that notes its machine's boot id and uptime has an age that no time of day bears on. After a reboot, a clock that is a year ahead looks the same as a machine that was off for a year.
+**A clock that was wrong from the start** still expired steps early, where there was only one machine. That seemed to have no fix, since a clock that is a year ahead looks like a year that has passed. But uptime measures time whatever the clock says, and a step may expire late.
+
+So `.pools/clock` keeps the machine's last reading of its boot id, uptime and date. Where the date has advanced by more than the uptime shows, that gap counts for no earlier step's age. The time between two boots counts only if the kernel was synchronised with a time server before it and after it.
+Noting the uptime in each manifest was weighed: it changes a format, and tells nothing after a reboot.
+
+The cost is that on a machine with no time server, steps do not age while it is off, and those from before the first reading age from then. The tests are `test_a_local_pool_that_starts_with_a_wrong_clock_keeps_fresh_steps` and `tests/upkeep/lone_clock_test.cpp`.

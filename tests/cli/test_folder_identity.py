@@ -109,6 +109,7 @@ def test_a_folder_refuses_another_pool_until_it_has_drained(cluster, tmp_path):
 
 def test_stores_with_empty_markers_do_not_pass_for_each_other(cluster, tmp_path):
     (cluster.store / ".tidepool-store").write_text("")
+    cluster.restore_etcd(None)  # So that it has nothing from `init`.
     other = shutil.copytree(cluster.store, tmp_path / "other")
     cluster.start(*SEEDS)
     run = open_run(cluster.file, run="r")
@@ -196,23 +197,6 @@ def test_a_forget_in_a_backup_gives_up_no_later_votes(cluster, members):
         save(run, 0, [0, 1])
     save(run, 0, [2, 3])
     assert_published(cluster.store, [0])
-
-
-def test_a_copy_leaves_a_paused_pool_its_run_when_helpers_go_by_host_names(cluster, tmp_path):
-    with contextlib.closing(Cluster(tmp_path / "copy", copy_of=cluster)) as copy:
-        cluster.options = copy.options = dict.fromkeys(SEEDS, ["--advertise", "localhost"])
-        cluster.start(*SEEDS)
-        run = open_run(cluster.file, run="r")
-        save(run, 0, [0, 1])
-        cluster.signal(signal.SIGSTOP, *SEEDS)
-        for name in SEEDS:
-            shutil.copytree(cluster.dir / name, copy.dir / name)
-        copy.start(*SEEDS)
-        wait_until(lambda: any("is paused" in log_of(copy, name) for name in SEEDS))
-        cluster.signal(signal.SIGCONT, *SEEDS)
-        wait_until(lambda: any("belongs to another pool" in log_of(copy, name) for name in SEEDS))
-        save(run, 0, [2, 3])
-        assert_published(cluster.store, [0])
 
 
 def test_a_newcomer_at_its_address_does_not_pass_for_a_dead_member(cluster):

@@ -316,6 +316,7 @@ def test_the_votes_of_a_removed_run_stay_out_of_one_that_this_release_declares(t
     with unpacked(tmp_path, "restarted") as cluster:
         shutil.rmtree(cluster.store / "jet" / "r")
         cluster.restore_etcd(cluster.dir / "backup")
+        cluster.run("take-over")  # Without the only run of the folders, it might be another store.
         upgrade(cluster, *OLD)
         run = open_run(cluster.file, run="r")
         save(run, 0)

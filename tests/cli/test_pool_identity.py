@@ -15,7 +15,7 @@ import tidepool
 from support.build import run_program, run_tidepool
 from support.cluster import Cluster
 from support.layout import RunPaths
-from support.processes import free_port, is_stopped, pids_working_in, wait_until
+from support.processes import free_port, is_stopped, wait_until
 from support.small_run import EDGE, assert_published, field_at, open_run, save
 
 SEEDS = ("s1", "s2", "s3")
@@ -84,6 +84,13 @@ def copy_folder(pool, copy):
     return copy
 
 
+def clone_folder(pool, copy):
+    """A copy that nothing in its folders gives away, as one of a whole machine, or of an earlier release."""
+    for note in copy_folder(pool, copy).dir.glob("helpers/*/place"):
+        note.unlink()
+    return copy
+
+
 def test_a_copy_of_a_pool_cannot_adopt_from_it(make_pool, tmp_path):
     pool = make_pool(3, "--store", tmp_path / "store")
     pool.down()
@@ -92,43 +99,20 @@ def test_a_copy_of_a_pool_cannot_adopt_from_it(make_pool, tmp_path):
     assert "not gone" in copy.up().refusal("adopt", "jet")
 
 
-@pytest.mark.parametrize("paused", [0, 2, 12])  # Seconds. The longest outlasts the copy's silent links.
-def test_a_started_copy_of_a_running_pool_leaves_its_run_alone(make_pool, tmp_path, paused):
+def test_a_started_clone_of_a_running_pool_leaves_its_run_alone(make_pool, tmp_path):
     pool = make_pool(3, "--store", tmp_path / "store")
     run = open_run(pool.file, run="r")
     save(run, 0, [0, 1])
     signal_all(pool, signal.SIGSTOP)
-    copy = copy_folder(pool, make_pool(0))
-    if not paused:
-        signal_all(pool, signal.SIGCONT)
+    copy = clone_folder(pool, make_pool(0))
+    signal_all(pool, signal.SIGCONT)
     copy.up()
-    if paused:
-        time.sleep(paused)  # The copy must not take that for the first pool's end.
-        signal_all(pool, signal.SIGCONT)
     wait_until(lambda: "belongs to another pool" in copy.log_tails(), what="the copy to yield")
     with pytest.raises(tidepool.Conflict, match="another pool"):
         open_run(copy.file, run="r")
     save(run, 0, [2, 3])
     assert_published(tmp_path / "store", [0])
     copy.down()
-
-
-def test_a_started_copy_saves_no_block_through_the_first_pool_s_ledger(make_pool, tmp_path):
-    pool = make_pool(3, "--store", tmp_path / "store")
-    run = open_run(pool.file, run="r")
-    save(run, 0, [0, 1])
-    signal_all(pool, signal.SIGSTOP)
-    copy = copy_folder(pool, make_pool(0)).up()
-    rival = open_run(copy.file, run="r")
-    [etcd] = pids_working_in(copy.dir / "etcd")
-    os.kill(etcd, signal.SIGSTOP)  # Without it, the copy cannot find out that it is one.
-    signal_all(pool, signal.SIGCONT)
-    assert tidepool.Outcome.SAVED not in [send_other_values(rival, 1) for _ in range(2)]
-    os.kill(etcd, signal.SIGCONT)
-    ends_in_conflict(rival, 1)
-    save(run, 0, [2, 3])
-    save(run, 1)
-    assert_published(tmp_path / "store", [0, 1])
 
 
 @contextlib.contextmanager
@@ -162,7 +146,7 @@ def test_a_copy_saves_no_block_while_the_copies_of_the_members_are_starting(make
     save(run, 0, [0, 1])
     helpers, members = set(pool.helper_pids()), set(pool.ledger("jet"))
     signal_all(pool, signal.SIGSTOP)
-    copy = copy_folder(pool, make_pool(0))
+    copy = clone_folder(pool, make_pool(0))
     signal_all(pool, signal.SIGCONT)
     with starting(copy, helpers, slow=members) as file:
         # Its etcd still lists the first pool's members, but no block goes to them once their leases end.

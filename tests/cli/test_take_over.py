@@ -2,10 +2,13 @@
 
 import contextlib
 import shutil
+import signal
+import time
 
 import pytest
 
-from cli.test_folder_identity import assert_goes_on, cluster, leave_half_built, log_of  # noqa: F401
+from cli.test_folder_identity import assert_goes_on, cluster, leave_half_built, log_of, point_at  # noqa: F401
+from cli.test_killed_release import killed, migrate  # noqa: F401
 from support.bucket import serve_bucket
 from support.cluster import SEEDS
 from support.processes import wait_until
@@ -152,3 +155,92 @@ def test_a_helper_s_folder_gives_the_id_of_a_store_that_has_no_counts(cluster): 
     real.rename(cluster.store)
     cluster.run("take-over", *option)
     assert_goes_on(cluster)
+
+
+@pytest.mark.parametrize("lacks", ["the counts", "nothing"])
+def test_a_running_pool_gives_no_block_to_an_old_copy_of_its_store(cluster, tmp_path, lacks):  # noqa: F811
+    cluster.start(*SEEDS)
+    run = open_run(cluster.file, run="r")
+    await_counts(cluster)
+    cluster.signal(signal.SIGSTOP, *SEEDS)
+    left_out = shutil.ignore_patterns(".tmp*", *[".pools"] * (lacks == "the counts"))
+    real = swap_in(cluster, shutil.copytree(cluster.store, tmp_path / "old", ignore=left_out))
+    cluster.signal(signal.SIGCONT, *SEEDS)
+    save(run, 0)
+    await_refusal(cluster)
+    assert not any(cluster.store.rglob("*.pack"))
+    shutil.rmtree(cluster.store)
+    real.rename(cluster.store)
+    assert_published(cluster.store, [0])
+
+
+def test_no_pack_counts_in_a_bucket_that_has_gone_back(make_pool, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", bucket.location)
+        run = open_run(pool.file, run="r")
+        wait_until(lambda: len(list(pool.dir.glob("helpers/*/count"))) == 3, what="the counts")
+        with bucket.lock:
+            real = bucket.objects
+            bucket.objects = {key: body for key, body in real.items() if ".pools/counters" not in key}
+        save(run, 0)
+        wait_until(lambda: any(key.endswith(".pack") for key in list(bucket.objects)), what="a pack")
+        wait_until(lambda: "older copy" in pool.log_tails(), what="a complaint")
+        time.sleep(1)
+        with bucket.lock:
+            bucket.objects = real
+        assert_published(bucket.location, [0])
+
+
+def test_a_copy_that_lacks_only_a_killed_pool_s_last_step_is_refused(cluster, tmp_path):  # noqa: F811
+    cluster.start(*SEEDS)
+    run = open_run(cluster.file, run="r")
+    await_counts(cluster)
+    old = shutil.copytree(cluster.store, tmp_path / "old", ignore=shutil.ignore_patterns(".tmp*"))
+    save(run, 0)
+    assert_published(cluster.store, [0])
+    cluster.kill()
+    shutil.copytree(cluster.store / ".pools", old / ".pools", dirs_exist_ok=True)  # If a count has risen.
+    swap_in(cluster, old)
+    cluster.start(*SEEDS)
+    await_refusal(cluster)
+
+
+def test_a_folder_of_an_earlier_release_takes_no_store_without_its_runs(killed):  # noqa: F811
+    migrate(killed, *SEEDS)
+    real = killed.store.rename(killed.dir / "real")
+    killed.store.mkdir()
+    (killed.store / MARKER).write_text("another id")
+    killed.spawn(*SEEDS)
+    wait_until(lambda: all("none of the runs" in log_of(killed, name) for name in SEEDS))
+    killed.kill()
+    assert [file.name for file in killed.store.iterdir()] == [MARKER]
+    shutil.rmtree(killed.store)
+    real.rename(killed.store)
+    killed.start(*SEEDS)
+    save(open_run(killed.file, run="r"), 1, [3])
+    assert_published(killed.store, [0, 1])
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_a_helper_with_the_wrong_store_does_not_shut_out_a_stopped_pool(
+        cluster, tmp_path, has_run):  # noqa: F811
+    if has_run:
+        cluster.restore_etcd(None)  # So that it has nothing from `init`.
+        cluster.start(*SEEDS)
+        cluster.drain(*SEEDS)
+    own, other = cluster.store, tmp_path / "other"
+    other.mkdir()
+    (other / MARKER).write_text("another id")
+    point_at(cluster, other)
+    cluster.spawn("new")
+    wait_until(lambda: "the pool has another store" in log_of(cluster, "new"), what="the newcomer to wait")
+    point_at(cluster, own)
+    cluster.start(*SEEDS)
+    assert cluster.processes.pop("new").wait(30) > 0
+    point_at(cluster, other)
+    assert "Drain or forget" in cluster.refusal("take-over")
+    cluster.drain(*SEEDS)
+    cluster.run("take-over")
+    cluster.start(*SEEDS)
+    save(open_run(cluster.file, run="r"), 0)
+    assert_published(other, [0])

@@ -29,7 +29,7 @@ add_test(NAME simulation.blackout COMMAND simulate --seeds ${seeds} --jobs ${job
 add_test(NAME simulation.rivals COMMAND simulate --seeds ${seeds} --jobs ${jobs} --rivals)
 add_test(NAME simulation.refill COMMAND simulate --seeds ${seeds} --jobs ${jobs} --refill)
 add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 10 --jobs ${jobs} --twice)
-foreach(plot idle restored hung-domain full-store swings lost-stripe slow-domain no-quorum dark forgotten duels slow-mount ill-shards mended-disk)
+foreach(plot idle take-overs restored hung-domain full-store swings lost-stripe slow-domain no-quorum dark forgotten duels slow-mount ill-shards mended-disk)
   string(REPLACE - _ name simulation.${plot})
   add_test(NAME ${name} COMMAND simulate --seeds 10 --jobs ${jobs} --${plot})
   set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT ${hang_s})

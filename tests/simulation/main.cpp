@@ -35,6 +35,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kRestored, "--restored", "etcd is restored from a backup, after ledgers have moved and closed"},
     {Plot::kRestores, "--restores", "etcd is emptied or restored several times, under running jobs"},
     {Plot::kHistories, "--histories", "Requests are held up until their run is renamed or restored"},
+    {Plot::kTakeOvers, "--take-overs", "A copy of a pool's folders is started, and later takes over"},
     {Plot::kFullStore, "--full-store", "A late rank finds the store and the staging space full"},
     {Plot::kSwings, "--swings", "Helpers join and drain again and again, while the store takes nothing"},
     {Plot::kHungDomain, "--hung-domain", "The disks of one of three large failure domains hang"},

@@ -19,6 +19,7 @@
 #include "slow_mount.hpp"
 #include "starved.hpp"
 #include "swings.hpp"
+#include "take_overs.hpp"
 #include "whole_steps.hpp"
 
 namespace tp::sim {
@@ -225,6 +226,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
 
 SeedReport run_seed(uint64_t seed, Plot plot, uint32_t failures, bool tracing) {
   if (plot == Plot::kHistories) return run_histories(seed, failures, tracing);
+  if (plot == Plot::kTakeOvers) return run_take_overs(seed, failures, tracing);
   if (plot == Plot::kPlain && seed % 4 == 0) plot = Plot::kStriped;
   Scene scene(seed, tracing, regime_of(plot), failures);
   const char* regime = std::array{"one_faulty_helper", "one_faulty_uplink", "chaos", "double_fault"}.at(

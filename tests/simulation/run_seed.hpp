@@ -19,6 +19,7 @@ enum class Plot : uint8_t {
   kRestored,
   kRestores,
   kHistories,
+  kTakeOvers,
   kHungDomain,
   kFullStore,
   kSwings,

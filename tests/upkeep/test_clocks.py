@@ -10,7 +10,6 @@ import pytest
 import tidepool
 from faults.conftest import make_drill  # noqa: F401
 from faults.rig.members import FAKETIME
-from open_bugs.expecting import expect, open_bug
 from support.build import run_program, run_tidepool
 from support.layout import RunPaths
 from support.processes import wait_until
@@ -122,12 +121,13 @@ def test_nor_does_it_bear_out_a_jump_of_a_pools_only_clock(make_pool, on_lustre,
     assert kept.steps() == [0]
 
 
-@open_bug("a step's date does not say in which boot of its machine it was taken")
 def test_a_local_pool_that_starts_with_a_wrong_clock_keeps_fresh_steps(make_pool, on_lustre, tmp_path):
     pool = make_pool(3)
     [kept] = write(pool, ["kept"], expire_after=MONTH)
     pool.run("down")
     (tmp_path / "clock").write_text("+365d\n")
     pool.run("up", env=on_lustre)
-    pool.run("upkeep", "kept", env=on_lustre, check=False)
-    expect(kept.steps() == [0], "a step of a few seconds has expired")
+    pool.run("upkeep", "kept", env=on_lustre)
+    [brief] = write(pool, ["brief"], expire_after=2)
+    wait_for_steps(brief, [])
+    assert kept.steps() == [0]

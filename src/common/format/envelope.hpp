@@ -41,6 +41,7 @@ enum class FileKind : uint8_t {
   kVerdict = 43,
   kDigestsOfDeleted = 44,
   kLateDate = 50,
+  kLoneClock = 51,
   kPointer = 60,
 };
 

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <mutex>
 
+#include "common/base/digest.hpp"
 #include "common/store/forwarding_store.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/manifest_marks.hpp"
@@ -149,6 +150,12 @@ std::string draw_store_id() { return random_name() + '\n'; }
 
 Result<std::string> read_store_id(Store& part) {
   return find_id_file(part).map([](const IdFile& file) { return file.id; });
+}
+
+Result<uint64_t> hash_store_id(Store& store) {
+  return read_store_id(*store.parts().front()).map([](const std::string& id) {
+    return checksum(bytes_of(id));
+  });
 }
 
 Result<std::string> settle_store_id(Store& part) {

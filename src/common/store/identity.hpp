@@ -12,6 +12,8 @@ constexpr const char* kMarkerAdvice = "if that file was deleted, `tidepool take-
 std::string draw_store_id();
 // Empty if it has none yet.
 Result<std::string> read_store_id(Store& part);
+// Stands for a whole store in etcd.
+Result<uint64_t> hash_store_id(Store& store);
 // Gives it one if need be. Callers that race get the same.
 Result<std::string> settle_store_id(Store& part);
 

@@ -52,7 +52,9 @@ Result<> run(const Options& options) {
   if (!options.offline) {
     if (Result<> usable =
             check_etcd(*pool).and_then([&] { return check_prefix_is_free(*pool); }).and_then([&] {
-              return check_store(*pool, StoreAge::kMayBeNew);
+              return check_store(*pool, StoreAge::kMayBeNew).and_then([&] {
+                return name_store_in_etcd(*pool);
+              });
             });
         !usable)
       return usable;

@@ -1,10 +1,46 @@
+#include <fmt/ranges.h>
+
 #include "front/cli/command.hpp"
 #include "front/cli/pool_options.hpp"
 #include "helper/setup/store_counter.hpp"
 #include "operator/admin/services.hpp"
+#include "operator/local/hand_back.hpp"
+#include "operator/local/moved_pool.hpp"
 
 namespace tp::cli::take_over_command {
 namespace {
+
+using Names = std::vector<std::string>;
+
+// A local pool's etcd may be stopped. Its `up` names the store.
+Result<Names> let_helpers_in(const std::string& path, const PoolFile& pool) {
+  const local::PoolFolder folder(path);
+  if (!std::filesystem::exists(folder.settings_file()))
+    return name_store_in_etcd(pool).and_then([&] { return let_moved_helpers_in(pool); });
+  Result<Names> names = local::let_moved_folders_in(folder);
+  if (!names) return names;
+  const Result<> returned = names->empty() ? Result<>() : local::hand_back(folder.root());
+  if (!returned) return fail(returned.error());
+  if (!check_etcd(pool)) return names;
+  return let_moved_helpers_in(pool).map([&](Names running) {
+    running.insert(running.end(), names->begin(), names->end());
+    return running;
+  });
+}
+
+Result<> take_over(const std::string& path, const std::string& helper_folder) {
+  const Result<PoolFile> pool = read_operator_file(path);
+  if (!pool) return fail(pool.error());
+  const Result<bool> has_put_marker = take_over_store(*pool, helper_folder);
+  if (!has_put_marker) return fail(has_put_marker.error());
+  if (*has_put_marker) fmt::print("The store has its marker again.\n");
+  return let_helpers_in(path, *pool).map([](const Names& moved) {
+    if (!moved.empty())
+      fmt::print("These go on where their folders are now, and any at the former places stop: {}.\n",
+                 fmt::join(moved, ", "));
+    fmt::print("The pool goes on with the store as it is now.\n");
+  });
+}
 
 Action define(CLI::App& app) {
   auto pool = std::make_shared<std::string>();
@@ -13,16 +49,11 @@ Action define(CLI::App& app) {
   app.add_option(
       "--helper-folder", *folder,
       "A helper's folder that knows a lost marker's id, for a store that only earlier releases have used");
-  return [pool, folder] {
-    const auto take_over = [&](const PoolFile& file) { return take_over_store(file, *folder); };
-    return read_operator_file(*pool).and_then(take_over).map([](bool has_put_marker) {
-      if (has_put_marker) fmt::print("The store has its marker again.\n");
-      fmt::print("The pool goes on with the store as it is now.\n");
-    });
-  };
+  return [pool, folder] { return take_over(*pool, *folder); };
 }
 
-const Command kCommand("take-over", "Go on with a store that was restored, or has lost its marker", define);
+const Command kCommand("take-over", "Go on with a pool that has moved, or a store that is new or restored",
+                       define);
 
 }  // namespace
 }  // namespace tp::cli::take_over_command

@@ -55,12 +55,22 @@ View view_for_senders(const Node& node) {
   return view;
 }
 
+// Until it has joined, its etcd may be a copy of another pool's, whose helpers have the same key. But no
+// helper of that pool can have had this one's address.
+Result<> check_may_give_view(const Node& node) {
+  if (!node.directory.loaded()) return fail(Code::kUnavailable, "the helper has not reached etcd yet");
+  const HelperEntry* former = node.directory.helper(node.self.id);
+  if (node.directory.has_listed(node.self.incarnation) ||
+      (former != nullptr && former->identity.address == node.self.address))
+    return {};
+  return fail(Code::kUnavailable, "the helper has not joined the pool yet");
+}
+
 }  // namespace
 
 FrontDesk::FrontDesk(Node& node, Opener& opener) : node_(node), opener_(opener) {
   node_.rpc.serve<GetView>(Access::kAnyKey, [this](GetView /*request*/, const Caller& caller) {
-    if (!node_.directory.loaded())
-      return caller.refuse({Code::kUnavailable, "the helper has not reached etcd yet"});
+    if (const Result<> may = check_may_give_view(node_); !may) return caller.refuse(may.error());
     node_.count("views_sent");
     caller.reply(view_for_senders(node_));
   });
@@ -76,6 +86,7 @@ Task<> FrontDesk::answer_open(Open request, Caller caller) {
     const bool has_it = request.is_view_fresh || request.view == node_.directory.view_version();
     return has_it ? View() : view_for_senders(node_);
   };
+  if (const Result<> may = check_may_give_view(node_); !may) co_return caller.refuse(may.error());
   Result<Declaration> normalized = normalize(std::move(request.declaration));
   if (!normalized) co_return caller.refuse(normalized.error());
   if (normalized->id.uid == RunUid::kUnknown && !node_.directory.find(normalized->id)) {

@@ -120,7 +120,7 @@ Task<> Membership::maintain() {
     if (entry.anchor != Incarnation{}) {
       entry.store = proof_.store();
       entry.store_location = proof_.location();
-    } else if (now != nullptr) {
+    } else if (now != nullptr && now->wire_version == kWireVersion) {
       entry.store = now->store;
       entry.store_location = now->store_location;
     }

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/store/identity.hpp"
-#include "common/store/original.hpp"
 #include "helper/ledger/look_up.hpp"
 
 namespace tp {
@@ -31,37 +30,22 @@ bool shows_an_end(const Error& error) {
 // Always a new name in a folder that exists, so that no cache can say that it is absent.
 std::string key_of(uint64_t file) { return fmt::format(".probe-{:016x}", file); }
 
-template <class Work>
-Result<> in_each_part(Store& store, const Work& work) {
-  for (Store* part : store.parts()) {
-    if (const auto done = work(*part); !done) return fail(done.error());
-  }
-  return {};
-}
+// Its table ties the shards to it, and one of those may be away.
+Store& catalog_of(Store& store) { return *store.parts().front(); }
 
-Result<> remove_file(Store& store, uint64_t file) {
-  return in_each_part(store, [&](Store& part) { return part.remove(key_of(file)); });
-}
+Result<> remove_file(Store& store, uint64_t file) { return catalog_of(store).remove(key_of(file)); }
 
-// It returns a hash of the store's ids.
 Result<uint64_t> leave_file(Store& store, uint64_t file) {
-  std::string ids;
-  const auto leave = [&](Store& part) {
-    return part.put(key_of(file), {})
-        .and_then([&] { return read_store_id(part); })
-        .map([&](const std::string& id) { ids += id; });
-  };
-  return in_each_part(store, leave).map([&] { return checksum(bytes_of(ids)); });
+  return catalog_of(store).put(key_of(file), {}).and_then([&] { return hash_store_id(store); });
 }
 
 Result<> find_file(Store& store, uint64_t file) {
-  return in_each_part(store, [&](Store& part) { return part.read_all(key_of(file)); });
+  return catalog_of(store).read_all(key_of(file)).map([](const Buffer& /*empty*/) {});
 }
 
 // With contents, as in a helper's check at its start: a full file system takes an empty file.
 Result<> try_file(Store& store, uint64_t file) {
-  const Buffers contents{Buffer(std::string("1"))};
-  const Result<> left = in_each_part(store, [&](Store& part) { return part.put(key_of(file), contents); });
+  const Result<> left = catalog_of(store).put(key_of(file), {Buffer(std::string("1"))});
   const Result<> removed = remove_file(store, file);
   return left ? removed : left;
 }
@@ -354,41 +338,32 @@ Task<StoreProof::Verdict> StoreProof::show(uint64_t file) {
 }
 
 // A helper that has not drained may hold blocks for its store, and would give them up on this one's word.
-Task<std::optional<HelperId>> StoreProof::find_helper_of_another_store() {
-  std::map<std::string, HelperId> elsewhere;
+// One that has served before has been checked against its own folder, but a newcomer may have a copy.
+std::optional<std::string> StoreProof::objection_to_store() const {
+  const HelperEntry* former = node_.directory.helper(node_.self.id);
+  const bool is_newcomer = !ever_proved_ && (former == nullptr || former->store == 0);
   for (const auto& [id, entry] : node_.directory.helpers()) {
     if (id == node_.self.id || entry.state == HelperState::kLost || entry.store == 0) continue;
-    if (entry.store != store_) co_return id;
-    if (!ever_proved_ && !entry.store_location.empty() && entry.store_location != location_)
-      elsewhere[entry.store_location] = id;
+    const bool is_elsewhere = !entry.store_location.empty() && entry.store_location != location_;
+    // Earlier releases hashed the ids of all shards.
+    const bool is_comparable = entry.wire_version == kWireVersion || !location_.starts_with("shards://");
+    if ((is_comparable && entry.store != store_) || (is_newcomer && is_elsewhere)) {
+      return fmt::format(
+          "helper '{}' had another store. Use that store, or start, drain or forget that helper first", id);
+    }
   }
-  // One that has served before has been checked against its own folder, which may have moved with the store.
-  const HelperEntry* former = node_.directory.helper(node_.self.id);
-  if (former != nullptr && former->store != 0) co_return std::nullopt;
-  for (const auto& [location, id] : elsewhere) {
-    const Inbox<Result<bool>> looking(node_.loop);
-    const auto look = [&store = workers_.gate().behind(), there = location] {
-      return has_original_at(store, there);
-    };
-    offload(workers_.unheld(), Lane::kProof, look, looking);
-    const std::optional<Result<bool>> is_copy = co_await looking.within(allowing_for_store(kProofPatience));
-    if (is_copy && *is_copy == true) co_return id;
-  }
-  co_return std::nullopt;
+  const uint64_t pools = node_.directory.anchor().store;
+  if (pools == 0 || pools == store_) return std::nullopt;
+  return "the pool has another store. Use that store, or give the pool this one by `tidepool take-over`";
 }
 
 Task<> StoreProof::become_anchor(Revision replaced) {
-  const std::optional<HelperId> other = co_await find_helper_of_another_store();
-  if (other) {
-    if (!std::exchange(has_told_why_, true))
-      spdlog::error(
-          "not joining, since helper '{}' had another store. Use that store, or drain or forget that helper "
-          "first",
-          *other);
+  if (const std::optional<std::string> objection = objection_to_store()) {
+    if (!std::exchange(has_told_why_, true)) spdlog::error("not joining, since {}", *objection);
     co_return;
   }
   const std::string key = keys::anchor();
-  const HelperEntry own{.identity = node_.self, .wire_version = kWireVersion};
+  const HelperEntry own{.identity = node_.self, .wire_version = kWireVersion, .store = store_};
   const KvTransaction change{.unchanged = {{key, replaced}}, .puts = {{key, serialize(own)}}};
   const Result<KvOutcome> outcome = co_await node_.transact(change);
   if (outcome && outcome->won && ever_proved_) node_.count("store_anchor_taken_over");

@@ -1,6 +1,7 @@
 // Shows that a helper has the store of the pool's other helpers, and not another one or a copy. One helper,
 // the anchor, names itself in etcd. Any other writes a new file, which the anchor or a helper that has done
-// the same must find. Until then its gate is shut. When the anchor changes, all begin again.
+// the same must find. Until then its gate is shut. When the anchor changes, all begin again. Its
+// entry outlasts it, and only a helper whose store has the same id can follow it.
 #pragma once
 
 #include "helper/core/store_gate.hpp"
@@ -65,7 +66,7 @@ class StoreProof {
   Task<> compare_with_fellows();
   std::vector<Identity> ask_some(FindProof request, Duration patience, const Answers& answers);
   Task<Verdict> show(uint64_t file);
-  Task<std::optional<HelperId>> find_helper_of_another_store();
+  [[nodiscard]] std::optional<std::string> objection_to_store() const;
   Task<> become_anchor(Revision replaced);
   void note_missing(const Identity& fellow);
   void on_find(const FindProof& request, const Caller& caller);

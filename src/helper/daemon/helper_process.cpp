@@ -15,10 +15,12 @@
 #include "common/env/wire_version.hpp"
 #include "common/net/event_loop.hpp"
 #include "common/pool/private_file.hpp"
+#include "helper/core/generation.hpp"
 #include "helper/daemon/addresses.hpp"
 #include "helper/daemon/append_desk.hpp"
 #include "helper/daemon/folder_writes.hpp"
 #include "helper/daemon/late_store.hpp"
+#include "helper/daemon/moved_folder.hpp"
 #include "helper/daemon/owner_desk.hpp"
 #include "helper/daemon/restart.hpp"
 #include "helper/daemon/retrial.hpp"
@@ -27,6 +29,7 @@
 #include "helper/disk/segment_journal.hpp"
 #include "helper/setup/allegiance.hpp"
 #include "helper/setup/folder_id.hpp"
+#include "helper/setup/folder_place.hpp"
 #include "helper/setup/helper_folder.hpp"
 #include "helper/setup/services.hpp"
 #include "helper/upgrade/upgrade_chore.hpp"
@@ -96,7 +99,7 @@ Result<std::unique_ptr<Network>> listen(EventLoop& loop, const PoolFile& pool, c
 }
 
 Task<> announce_when_serving(EventLoop& loop, const Helper& helper, const HelperConfig& config,
-                             const bool& leaving) {
+                             LateStore& store, const bool& leaving) {
   Instant remind = loop.now() + 5s;
   while (!helper.serving()) {
     co_await sleep(loop, 20ms);
@@ -104,6 +107,7 @@ Task<> announce_when_serving(EventLoop& loop, const Helper& helper, const Helper
     spdlog::warn("not yet in the pool; is etcd reachable?");
     remind = loop.now() + 30s;
   }
+  store.note_has_joined();
   announce_phase(config.dir, HelperPhase::kServing);
   spdlog::info("serving as {} at {}, in domain {}", config.id, config.address, config.domain);
 }
@@ -116,6 +120,12 @@ Task<> stop_when_refused(EventLoop& loop, const Helper& helper) {
 Task<> drain_when_unfit(Loop& loop, const LateStore& store, std::function<void()> drain) {
   while (!store.refusal()) co_await sleep(loop, 500ms);
   drain();
+}
+
+Task<> count_while_in_use(Node& node, LateStore& store) {
+  for (;; co_await sleep(node.loop, 2s)) {
+    if (!node.directory.runs().empty()) store.note_pool_is_in_use();
+  }
 }
 
 // The new incarnation waits outside the pool, like any other that starts without the store.
@@ -154,10 +164,17 @@ Task<> show_headway(const HelperEnv& env, const Helper& helper, std::string dir)
   }
 }
 
-Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& store, const HelperEnv& env,
+Result<> serve(EventLoop& loop, const HelperConfig& config, LateStore& store, const HelperEnv& env,
                FolderWrites& writes) {
   Helper helper(config, env);
   Revocations revocations(helper.node(), env.network, store, config.dir, writes);
+  const Generation generation(helper.node(), read_place(config.dir).value_or(FolderPlace()).generation,
+                              [&](uint64_t heard) {
+                                writes.begin([dir = config.dir, heard] {
+                                  if (const Result<> kept = note_generation(dir, heard); !kept)
+                                    spdlog::warn(kept.error().message);
+                                });
+                              });
   OwnerDesk owner_desk(helper.node());
   AppendDesk append_desk(helper.node());
   upkeep::Dean dean(helper.node());
@@ -176,8 +193,9 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   };
   const StopSignals signals(loop, drain);
   scope.spawn(drain_when_unfit(loop, store, drain));
+  scope.spawn(count_while_in_use(helper.node(), store));
   scope.spawn(stand_aside_without_store(loop, helper, leaving));
-  scope.spawn(announce_when_serving(loop, helper, config, leaving));
+  scope.spawn(announce_when_serving(loop, helper, config, store, leaving));
   scope.spawn(stop_when_refused(loop, helper));
   scope.spawn(upgrade::upgrade_store_when_oldest(helper.node()));
   for (const Journal* journal : {&env.records, &env.votes}) scope.spawn(restart_once_readable(env, *journal));
@@ -209,6 +227,7 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   config.signing_key = derive_signing_key(pool.credentials.key);
   if (Result<> taken = take_identity(config); !taken) return taken;
   if (Result<> own = remember_pool(config.dir, pool); !own) return own;
+  if (Result<> let_in = wait_if_moved(pool, config.dir, config.id); !let_in) return let_in;
   config.failures =
       std::max(FailureSetting{pool.failures_changed, pool.failures}, remembered_failures(config.dir));
   FolderWrites writes;

@@ -2,12 +2,25 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/store/manifest_marks.hpp"
 #include "common/store/marks.hpp"
+#include "helper/daemon/restart.hpp"
 #include "helper/setup/allegiance.hpp"
+#include "helper/setup/folder_place.hpp"
 #include "helper/setup/services.hpp"
-#include "helper/setup/store_counter.hpp"
 
 namespace tp {
+namespace {
+
+bool is_file_of_a_step(std::string_view key) { return key.find("/steps/") != std::string_view::npos; }
+
+bool lets_blocks_or_votes_go(std::string_view key) {
+  const bool is_manifest =
+      key.find("/manifests/") != std::string_view::npos && !key.ends_with(kManifestMarkSuffix);
+  return is_manifest || is_file_of_a_step(key) || key.ends_with(".snapshot");
+}
+
+}  // namespace
 
 LateStore::LateStore(PoolFile pool, std::filesystem::path folder)
     : pool_(std::move(pool)),
@@ -45,20 +58,75 @@ void LateStore::keep_counting(const std::stop_token& stop, Store& store) {
   constexpr Duration kCountingPeriod = 10s;
   constexpr Duration kRetryPeriod = 2s;
   constexpr int kMostIdlePeriods = 360;
-  for (int idle = kMostIdlePeriods; !stop.stop_requested();) {
-    const Result<bool> is_current = has_count(folder_, pool_, store);
-    if (is_current) {
-      const std::scoped_lock lock(mutex_);
-      if (!*is_current && !lapse_) spdlog::error("{}", older_copy_error(folder_).message);
-      lapse_ = *is_current ? std::nullopt : std::optional(older_copy_error(folder_));
+  const auto on_raised = [this](CountFile file) {
+    const std::scoped_lock lock(mutex_);
+    count_ = std::move(file);
+  };
+  for (int idle = 0; !stop.stop_requested(); ++idle) {
+    if (const std::scoped_lock counting(counting_); judge(store)) {
+      if (is_to_rise_.exchange(false) || idle >= kMostIdlePeriods) {
+        if (!advance_count(folder_, pool_, store, identity_, on_raised)) is_to_rise_ = true;
+        idle = 0;
+      }
     }
-    if (++idle > kMostIdlePeriods && is_current == true && advance_count(folder_, pool_, store, identity_))
-      idle = 0;
+    look_for_a_copy(store);
     std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, stop, lapse_ ? kRetryPeriod : kCountingPeriod, [this] { return is_tied_anew_; });
-    const bool has_written = has_written_.exchange(false);
-    if (std::exchange(is_tied_anew_, false) || has_written) idle = kMostIdlePeriods;
+    changed_.wait_for(lock, stop, lapse_ ? kRetryPeriod : kCountingPeriod, [this] { return is_due_; });
+    is_due_ = false;
   }
+}
+
+Result<> LateStore::judge(Store& store) {
+  return has_count(folder_, pool_, store).and_then([this](bool is_current) -> Result<> {
+    std::optional<Error> lapse;
+    if (!is_current) lapse = Error{Code::kUnavailable, older_copy_error(folder_, pool_).message};
+    const std::scoped_lock lock(mutex_);
+    if (lapse && !lapse_) spdlog::error("{}", lapse->message);
+    if (lapse.has_value() != lapse_.has_value()) is_to_rise_ = is_due_ = true;
+    changed_.notify_all();
+    lapse_ = lapse;
+    return lapse ? fail(*lapse) : Result<>();
+  });
+}
+
+// Its blocks and votes stay in its folder.
+void LateStore::look_for_a_copy(Store& store) {
+  if (const std::scoped_lock lock(mutex_); !has_joined_ || lapse_) return;
+  if (is_replaced_by_a_copy(folder_, store) == true && give_up_place(folder_))
+    restart_process("a copy of its folder has taken its place");
+}
+
+void LateStore::note_has_joined() {
+  const std::scoped_lock lock(mutex_);
+  has_joined_ = is_due_ = true;
+  changed_.notify_all();
+}
+
+Result<> LateStore::look_at_count(Store& store) {
+  std::unique_lock lock(mutex_);
+  const std::optional<CountFile> count = count_;
+  lock.unlock();
+  const Result<bool> is_same = count ? is_there(*count, store) : true;
+  if (is_same != false) return is_same.map([](bool /*it_is*/) {});
+  const std::scoped_lock counting(counting_);
+  return judge(store);
+}
+
+// In a folder a look is one system call. In a bucket it is a request, so it is made only where it protects
+// data. Files of steps on other shards must not depend on the first.
+template <class Write>
+std::invoke_result_t<Write> LateStore::between_looks(const std::string& key, const Write& write) {
+  const Result<Store*> opened = target();
+  if (!opened) return fail(opened.error());
+  Store& store = **opened;
+  is_to_rise_ = true;
+  const std::vector<Store*> shards = store.parts();
+  const bool is_folder = shards.front()->root() != nullptr;
+  if (shards.size() > 1 && is_file_of_a_step(key)) return write();
+  if (!is_folder && !lets_blocks_or_votes_go(key)) return write();
+  auto written = (is_folder ? look_at_count(store) : Result<>()).and_then(write);
+  if (const Result<> after = written ? look_at_count(store) : Result<>(); !after) return fail(after.error());
+  return written;
 }
 
 void LateStore::await_first_try(Duration patience) {
@@ -83,7 +151,7 @@ Result<> LateStore::remember() {
       .and_then([this](Store* /*opened*/) { return remember_store(folder_, pool_.store, identity_); })
       .map([&] {
         const std::scoped_lock lock(mutex_);
-        is_tied_anew_ = is_anew;
+        if (is_anew) is_to_rise_ = is_due_ = true;
         changed_.notify_all();
       });
 }
@@ -107,18 +175,24 @@ Result<std::vector<StoreEntry>> LateStore::list(const std::string& folder) {
 }
 
 Result<> LateStore::put(const std::string& key, const Buffers& contents) {
-  has_written_ = true;
-  return ForwardingStore::put(key, contents);
+  return between_looks(key, [&] { return ForwardingStore::put(key, contents); });
 }
 
 Result<> LateStore::put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) {
-  has_written_ = true;
-  return ForwardingStore::put_leaving(key, contents, free_bytes);
+  return between_looks(key, [&] { return ForwardingStore::put_leaving(key, contents, free_bytes); });
+}
+
+Result<bool> LateStore::create(const std::string& key, const Buffers& contents) {
+  return between_looks(key, [&] { return ForwardingStore::create(key, contents); });
 }
 
 Result<bool> LateStore::create_agreed(const std::string& key, const Buffers& contents) {
-  has_written_ = true;
-  return ForwardingStore::create_agreed(key, contents);
+  return between_looks(key, [&] { return ForwardingStore::create_agreed(key, contents); });
+}
+
+// Another helper's write may have gone to a copy.
+Result<bool> LateStore::confirm(const std::string& key) {
+  return between_looks(key, [&] { return ForwardingStore::confirm(key); });
 }
 
 Result<Store*> LateStore::target() const {

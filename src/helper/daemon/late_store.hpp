@@ -10,6 +10,7 @@
 #include "common/env/loop.hpp"
 #include "common/pool/pool_file.hpp"
 #include "common/store/forwarding_store.hpp"
+#include "helper/setup/store_counter.hpp"
 
 namespace tp {
 
@@ -26,17 +27,28 @@ class LateStore final : public ForwardingStore {
   [[nodiscard]] std::optional<TokenIds> revoked() const;
   // Ties the helper's folder to this store, which must have been opened.
   [[nodiscard]] Result<> remember();
+  // From then on it looks for a copy of its folder, and restarts the process if one has taken its place.
+  void note_has_joined();
+  // Others may write, so the count must rise although this helper has not.
+  void note_pool_is_in_use() { is_to_rise_ = true; }
   // These two calls also work in a store that takes no write, and so cannot be checked.
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
   Result<std::vector<StoreEntry>> list(const std::string& folder) override;
   Result<> put(const std::string& key, const Buffers& contents) override;
   Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override;
+  Result<bool> create(const std::string& key, const Buffers& contents) override;
   Result<bool> create_agreed(const std::string& key, const Buffers& contents) override;
+  Result<bool> confirm(const std::string& key) override;
 
  private:
   void keep_trying(const std::stop_token& stop);
   [[nodiscard]] Result<std::unique_ptr<Store>> open_to_read() const;
   void keep_counting(const std::stop_token& stop, Store& store);
+  void look_for_a_copy(Store& store);
+  Result<> judge(Store& store);
+  Result<> look_at_count(Store& store);
+  template <class Write>
+  std::invoke_result_t<Write> between_looks(const std::string& key, const Write& write);
   [[nodiscard]] Result<Store*> target() const override;
 
   const PoolFile pool_;
@@ -46,9 +58,12 @@ class LateStore final : public ForwardingStore {
   std::optional<Result<std::unique_ptr<Store>>> outcome_;  // Of the last try.
   std::optional<TokenIds> revoked_;
   std::string identity_;
-  std::optional<Error> lapse_;  // Since it was opened.
-  bool is_tied_anew_ = false;
-  std::atomic<bool> has_written_ = false;  // Since the count last rose.
+  std::optional<Error> lapse_;      // Since it was opened.
+  std::optional<CountFile> count_;  // The last that this process has written.
+  std::mutex counting_;             // Held while the count is judged or raised.
+  bool has_joined_ = false;
+  bool is_due_ = false;                  // The next look at the count.
+  std::atomic<bool> is_to_rise_ = true;  // At the next look.
   std::jthread opener_;
 };
 

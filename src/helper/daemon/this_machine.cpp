@@ -8,6 +8,7 @@
 #include <asio/ip/udp.hpp>
 
 #include "common/net/resolver.hpp"
+#include "helper/setup/folder_place.hpp"
 
 namespace tp {
 namespace {
@@ -46,12 +47,6 @@ std::optional<Ip> source_toward(const Ip& peer) {
 }
 
 }  // namespace
-
-std::string host_name() {
-  std::array<char, 256> name{};
-  gethostname(name.data(), name.size() - 1);
-  return name.data();
-}
 
 NetworkFacts network_facts() { return {host_name(), list_interfaces(), addresses_of, source_toward}; }
 

@@ -24,7 +24,6 @@ struct NetworkFacts {
   std::function<std::optional<Ip>(const Ip& peer)> source_for;
 };
 
-std::string host_name();
 NetworkFacts network_facts();
 
 }  // namespace tp

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/env/address.hpp"
 #include "common/store/results.hpp"
 #include "helper/ledger/ask_members.hpp"
 #include "helper/ledger/chain.hpp"
@@ -14,58 +13,20 @@ namespace tp {
 namespace {
 
 constexpr Duration kStrangerPatience = 300ms;
-constexpr Duration kPatienceAfterAMove = 20s;
 constexpr Duration kOtherEtcdPatience = 2s;
 
-// On a machine that is up, a process that has ended refuses the connection. Elsewhere silence shows nothing,
-// so a helper at another address cannot stand for a member that this etcd has never seen it follow. But
-// after a real move the old addresses stay silent for ever.
-bool may_be_paused(const Node& node, const Members& members, const Identity& member, bool has_moved) {
-  const auto shares_host = [&](const Identity& other) {
-    return host_of(other.address) == host_of(member.address);
-  };
-  if (shares_host(node.self) ||
-      std::ranges::any_of(node.directory.ring(), shares_host, &HelperEntry::identity))
-    return true;
-  if (node.loop.now() >= members.started() + kPatienceAfterAMove) return false;
-  const HelperEntry* heir = node.directory.helper(member.id);
-  if (heir != nullptr && heir->state == HelperState::kLost) return false;
-  // Its fellows' folders may have come along with this helper's, and not have joined yet.
-  return !node.directory.has_listed(member.incarnation) &&
-         (heir != nullptr ? heir->identity.address != member.address : has_moved);
-}
-
-// The members that still have their incarnations, or may have, although this helper's etcd does not list
-// those.
-Task<std::vector<Identity>> find_strangers(Node& node, const Members& members, RunId run, Epoch epoch) {
-  const bool has_moved = std::ranges::any_of(epoch.members, [&](const Identity& member) {
-    return member.id == node.self.id && host_of(member.address) != host_of(node.self.address);
-  });
+// The members that still have their incarnations, although this helper's etcd does not list those. Silence
+// needs no answer: only a member's own folder can stand for it, and a copy of that stays outside the pool.
+Task<std::vector<Identity>> find_strangers(Node& node, RunId run, Epoch epoch) {
   std::erase_if(epoch.members,
                 [&](const Identity& member) { return node.directory.helper(member.incarnation) != nullptr; });
-  const Inbox<Answer<LedgerState>> answers(node.loop);
-  const auto ask = [&](size_t i) {
-    const ReadLedger request{.to = member_ref(node, run, epoch, i), .most_steps = 0};
-    node.ask(epoch.members[i].address, request, kStrangerPatience, answers, i);
-  };
-  for (size_t i = 0; i < epoch.members.size(); ++i) ask(i);
+  const auto answers = ask_members(node, run, epoch, ReadLedger{.most_steps = 0}, kStrangerPatience);
   std::vector<Identity> strangers;
-  std::vector<Identity> paused;
-  std::set<size_t> asked_again;
   for (size_t awaited = epoch.members.size(); awaited > 0; --awaited) {
     const Answer<LedgerState> answer = co_await answers;
-    const Identity& member = epoch.members[answer.from];
-    if (answer.result && answer.result->standing == Standing::kIntact) strangers.push_back(member);
-    if (answer.result || !may_be_paused(node, members, member, has_moved)) continue;
-    const Code code = answer.result.error().code;
-    if (code == Code::kTimeout) paused.push_back(member);
-    // A link that has long been silent is closed at this end, which fails its calls too. A new one is not.
-    if (code == Code::kUnavailable && asked_again.insert(answer.from).second) {
-      ask(answer.from);
-      ++awaited;
-    }
+    if (answer.result && answer.result->standing == Standing::kIntact)
+      strangers.push_back(epoch.members[answer.from]);
   }
-  if (strangers.empty() && paused.size() >= epoch.quorum()) strangers.push_back(paused.front());
   co_return strangers;
 }
 
@@ -79,13 +40,13 @@ void drop_copies(Members& members, const RunId& run, uint64_t up_to) {
 // it is not merely late, or that the stranger's is another and has not merely been restored.
 Task<Result<>> check_for_strangers(Node& node, Members& members, RunId run, Epoch head) {
   if (has_living_member(node.directory, head)) co_return Result<>();
-  const std::vector<Identity> strangers = co_await find_strangers(node, members, run, head);
+  const std::vector<Identity> strangers = co_await find_strangers(node, run, head);
   if (strangers.empty()) co_return Result<>();
   const Identity& stranger = strangers.front();
   const bool is_foreign = co_await has_other_etcd(node, stranger);
   if (!is_foreign)
-    co_return fail(Code::kUnavailable,
-                   "its member '{}' is paused, or has yet to notice that etcd has gone back", stranger.id);
+    co_return fail(Code::kUnavailable, "its member '{}' has yet to notice that etcd has gone back",
+                   stranger.id);
   // If a helper of its own id is at work on the ledger, this helper's folder is a copy.
   if (std::ranges::count(strangers, node.self.id, &Identity::id) > 0) drop_copies(members, run, head.number);
   co_return fail(

@@ -61,7 +61,6 @@ class Members {
   [[nodiscard]] Copies held_back() const;
   void admit(const std::shared_ptr<Member>& copy);
 
-  [[nodiscard]] Instant started() const { return started_; }
 
  private:
   Task<> recover();
@@ -95,7 +94,6 @@ class Members {
   Node& node_;
   WatchedJournal journal_;
   std::set<std::pair<RunId, ConfigId>> held_back_;
-  Instant started_ = node_.loop.now();
   bool recovered_ = false;
   bool has_unread_entries_ = false;
   bool is_closed_ = false;

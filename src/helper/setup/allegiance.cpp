@@ -5,7 +5,7 @@
 #include "common/store/identity.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/open.hpp"
-#include "common/store/original.hpp"
+#include "helper/setup/earlier_holdings.hpp"
 #include "helper/setup/folder_notes.hpp"
 
 namespace tp {
@@ -33,15 +33,8 @@ ServedPool note_of(const PoolFile& pool) {
           fmt::format("{} and prefix {}", fmt::join(pool.etcd_endpoints, ","), pool.etcd_prefix)};
 }
 
-Result<std::string> join_ids(Store& store, Result<std::string> (*id_of)(Store&)) {
-  std::string ids;
-  for (Store* part : store.parts()) {
-    const Result<std::string> id = id_of(*part);
-    if (!id) return fail(id.error());
-    ids += *id + '|';
-  }
-  return ids;
-}
+// Earlier releases noted the ids of the other shards after it.
+std::string as_identity(const std::string& id) { return id + '|'; }
 
 // As when a local pool's folder is moved or copied.
 bool went_with_folder(const ServedStore& served, const fs::path& folder, const std::string& location) {
@@ -74,29 +67,32 @@ Result<> check_folders_store(const fs::path& folder, const std::string& location
   if (!note) return fail(note.error());
   const std::optional<ServedStore>& served = *note;
   if (!served) return {};
-  const Result<std::string> identity = join_ids(store, read_store_id);
+  const Result<std::string> identity = read_store_id(*store.parts().front()).map(as_identity);
   if (!identity) return fail(identity.error());
   const bool is_in_place = location == served->location;
-  if (*identity != served->identity) {
+  if (!served->identity.starts_with(*identity)) {
     return fail(is_in_place ? Code::kUnavailable : Code::kConflict,
                 "{} may hold saved blocks for another store, which was at {}. Its helper needs that one "
                 "until it has drained",
                 folder.string(), served->location);
   }
-  if (is_in_place || went_with_folder(*served, folder, location)) return {};
-  return has_original_at(store, served->location).and_then([&](bool is_copy) -> Result<> {
-    if (!is_copy) return {};
-    return fail(Code::kConflict,
-                "it is a copy of {}, for which {} may hold saved blocks. Use that store, or move it away if "
-                "the copy has all of it",
-                served->location, folder.string());
+  return {};
+}
+
+Result<bool> has_store_moved(const fs::path& folder, const std::string& location) {
+  return read_note<ServedStore>(folder).map([&](const std::optional<ServedStore>& served) {
+    return served && served->location != location && !went_with_folder(*served, folder, location);
   });
 }
 
-Result<std::string> identify_store(Store& store) { return join_ids(store, settle_store_id); }
+Result<std::string> identify_store(Store& store) {
+  return settle_store_id(*store.parts().front()).map(as_identity);
+}
 
 Result<> remember_store(const fs::path& folder, const std::string& location, const std::string& identity) {
-  return write_note(folder, ServedStore{identity, location, folder.string()});
+  return write_note(folder, ServedStore{identity, location, folder.string()}).and_then([&] {
+    return forget_earlier_runs(folder);
+  });
 }
 
 Result<std::string> recall_store(const fs::path& folder, const std::string& location) {
@@ -114,9 +110,9 @@ bool serves_a_store(const fs::path& folder) {
 }
 
 Result<> release_folder(const fs::path& folder) {
-  return remove_note(folder / ServedPool::kFile).and_then([&] {
-    return remove_note(folder / ServedStore::kFile);
-  });
+  return remove_note(folder / ServedPool::kFile)
+      .and_then([&] { return remove_note(folder / ServedStore::kFile); })
+      .and_then([&] { return forget_earlier_runs(folder); });
 }
 
 }  // namespace tp

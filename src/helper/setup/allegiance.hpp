@@ -12,9 +12,11 @@ Result<> check_folders_pool(const std::filesystem::path& folder, const PoolFile&
 Result<> remember_pool(const std::filesystem::path& folder, const PoolFile& pool);
 
 // kUnavailable if something else has taken the place of the folder's store. kConflict if `location` is a new
-// one, and has another store, or a copy of one that is still where it was.
+// one, and has another store.
 Result<> check_folders_store(const std::filesystem::path& folder, const std::string& location, Store& store);
-// Stands for the ids of all its parts, which get one if need be.
+// True if `location` is a new one, and the store has not just come along with the folder.
+Result<bool> has_store_moved(const std::filesystem::path& folder, const std::string& location);
+// Stands for the id of its catalog, which gets one if need be.
 Result<std::string> identify_store(Store& store);
 Result<> remember_store(const std::filesystem::path& folder, const std::string& location,
                         const std::string& identity);

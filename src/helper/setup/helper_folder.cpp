@@ -8,7 +8,9 @@
 #include "common/pool/folder_lock.hpp"
 #include "common/pool/private_file.hpp"
 #include "helper/setup/allegiance.hpp"
+#include "helper/setup/earlier_holdings.hpp"
 #include "helper/setup/folder_id.hpp"
+#include "helper/setup/folder_place.hpp"
 #include "helper/setup/old_votes.hpp"
 
 namespace tp {
@@ -67,6 +69,16 @@ Result<> check_migrated(const fs::path& folder, bool has_drained) {
   });
 }
 
+// A folder that has drained holds nothing, so it may be anywhere.
+Result<> note_first_place(const fs::path& folder, bool has_drained) {
+  if (has_drained) return note_place(folder);
+  std::error_code unknown;
+  if (fs::exists(folder / FolderPlace::kFile, unknown) || unknown) return {};
+  return (serves_a_store(folder) ? Result<>() : note_earlier_runs(folder)).map([&] {
+    std::ignore = note_place(folder);  // A helper must start on a full disk too.
+  });
+}
+
 }  // namespace
 
 Result<> make_helper_folder(const fs::path& folder) {
@@ -90,6 +102,7 @@ Result<HelperId> claim_helper_folder(const fs::path& folder, const HelperId& wan
           : settle_folder_id(folder, read_helper_id(folder).has_value()).map([](uint64_t /*number*/) {});
   if (!numbered) return fail(numbered.error());
   if (const Result<> written = write_helper_id(folder, *id); !written) return fail(written.error());
+  if (const Result<> noted = note_first_place(folder, has_drained); !noted) return fail(noted.error());
   if (!has_drained) {
     announce_phase(folder, HelperPhase::kStarting);
     return id;

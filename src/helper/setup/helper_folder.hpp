@@ -4,6 +4,7 @@
 //   id                  whose journals these are, and a newline for which earlier releases refuse the folder
 //   member              the number by which ledgers know the folder: see folder_id.hpp
 //   pool, store         whom it serves: see allegiance.hpp
+//   place, count        where it is, and how far its store had come: see folder_place.hpp, store_counter.hpp
 //   phase               "PID PHASE", for whoever manages the process. Touched as a drain gets on
 //   failures            the last FailureSetting that the helper has heard of, if not the default
 //   records/, votes/    the journals

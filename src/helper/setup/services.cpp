@@ -1,7 +1,5 @@
 #include "helper/setup/services.hpp"
 
-#include <random>
-
 #include "common/store/exclusive.hpp"
 #include "common/store/marker.hpp"
 #include "common/store/open.hpp"
@@ -49,12 +47,10 @@ Result<> check_store_is_there(const PoolFile& pool) {
 Result<std::unique_ptr<Store>> open_checked_store(const PoolFile& pool, const std::filesystem::path& folder) {
   return open_store(pool.store, StoreAge::kMustExist)
       .and_then([&](std::unique_ptr<Store> store) {
-        const std::vector<Store*> parts = store->parts();
-        Store& part = *parts[std::random_device()() % parts.size()];
         return check_marker_is_not_lost(*store)
             .and_then([&] { return check_folders_store(folder, pool.store, *store); })
             .and_then([&] { return check_count(folder, pool, *store); })
-            .and_then([&] { return check_and_mark(part, 1); })
+            .and_then([&] { return check_and_mark(*store->parts().front(), 1); })
             .map([&] { return std::move(store); });
       })
       .map_error(std::bind_front(unusable_store, pool.store));

@@ -15,8 +15,8 @@ Result<> check_store(const PoolFile& pool, StoreAge age);
 // Succeeds if a store that a pool has used can be listed. Blocks.
 Result<> check_store_is_there(const PoolFile& pool);
 
-// For a helper: checks that it is the store of its folder, and then as check_store(), but on one shard only.
-// The store checks any other before it relies on it.
+// For a helper: checks that it is the store of its folder, and then as check_store(), but on its catalog
+// only.
 Result<std::unique_ptr<Store>> open_checked_store(const PoolFile& pool, const std::filesystem::path& folder);
 
 }  // namespace tp

@@ -10,7 +10,9 @@
 #include "common/store/results.hpp"
 #include "common/store/store_root.hpp"
 #include "helper/setup/allegiance.hpp"
+#include "helper/setup/earlier_holdings.hpp"
 #include "helper/setup/folder_notes.hpp"
+#include "helper/setup/folder_place.hpp"
 
 namespace tp {
 namespace {
@@ -25,7 +27,8 @@ struct NotedCount {
   std::string name = random_name();
   uint64_t count = 0;
   std::set<std::string> take_overs;  // Those that the store had by then.
-  MSGPACK_DEFINE(name, count, take_overs)
+  FileStamp stamp;
+  MSGPACK_DEFINE(name, count, take_overs, stamp)
 
   [[nodiscard]] std::string key() const { return fmt::format("{}/{}-{:012}", kCounters, name, count); }
 };
@@ -59,6 +62,23 @@ Result<uint64_t> read_count(Store& store, const NotedCount& noted) {
   });
 }
 
+// Empty in a bucket.
+Result<FileStamp> stamp_in(Store& store, const std::string& key) {
+  return store.parts().front()->root().and_then(
+      [&](const StoreRoot* root) { return root != nullptr ? stamp_of(root->path() / key) : FileStamp(); });
+}
+
+Result<bool> shows_count(const fs::path& folder, const PoolFile& pool, Store& store,
+                         const NotedCount& noted) {
+  if (noted.count == 0) {
+    const Result<bool> has_moved = has_store_moved(folder, pool.store);
+    return has_moved == false ? has_an_earlier_run(folder, store) : has_moved.map(std::logical_not());
+  }
+  const Result<uint64_t> count = read_count(store, noted);
+  if (!count || *count != noted.count) return count.map([&](uint64_t found) { return found > noted.count; });
+  return stamp_in(store, noted.key()).map([&](FileStamp stamp) { return stamp.may_be(noted.stamp); });
+}
+
 // That of any count of this pool, or with no `pool` of any. Empty if there is none.
 Result<std::string> recall_identity(Store& store, const std::string& pool) {
   const Result<std::vector<StoreEntry>> files = store.list(kCounters);
@@ -75,24 +95,13 @@ Result<std::string> recall_identity(Store& store, const std::string& pool) {
   return std::string();
 }
 
-Result<bool> put_ids(Store& store, const std::string& identity, bool replaces) {
-  const std::vector<Store*> parts = store.parts();
-  const std::vector<std::string_view> ids = split(identity, '|');  // The last is empty.
-  bool is_put = false;
-  for (size_t i = 0; ids.size() == parts.size() + 1 && i < parts.size(); ++i) {
-    const Result<std::string> id = read_store_id(*parts[i]);
-    if (!id) return fail(id.error());
-    if (*id == ids[i] || (!id->empty() && !replaces)) continue;
-    // An empty mount point must not pass for a shard.
-    const Result<bool> is_there = parts[i]->list("").map([](const auto& files) { return !files.empty(); });
-    const Result<> put = is_there.and_then([&](bool it_is) -> Result<> {
-      if (!it_is) return fail(Code::kUnavailable, "shard {} is empty; is it mounted?", i + 1);
-      return parts[i]->put(kStoreMarker, {Buffer(std::string(ids[i]))});
-    });
-    if (!put) return fail(put.error());
-    is_put = true;
-  }
-  return is_put;
+Result<bool> put_id(Store& store, const std::string& identity, bool replaces) {
+  Store& catalog = *store.parts().front();
+  const std::string noted = identity.substr(0, identity.find('|'));
+  const Result<std::string> id = read_store_id(catalog);
+  if (!id) return fail(id.error());
+  if (noted.empty() || *id == noted || (!id->empty() && !replaces)) return false;
+  return catalog.put(kStoreMarker, {Buffer(std::string(noted))}).map([] { return true; });
 }
 
 // Nothing in the store shows that it is this pool's, so an id that it has stays.
@@ -108,39 +117,59 @@ Result<bool> put_marker_back_from(const PoolFile& pool, const fs::path& folder) 
   };
   if (std::ranges::none_of(*files, is_a_pools))
     return fail(Code::kUnavailable, "no pool has used {}; is it mounted?", pool.store);
-  return put_ids(**store, *identity, false);
+  return put_id(**store, *identity, false);
 }
 
 }  // namespace
 
+Result<bool> is_there(const CountFile& file, Store& store) {
+  if (store.parts().front()->root() == nullptr) return has_file(store, file.key);
+  const Result<FileStamp> stamp = stamp_in(store, file.key);
+  return stamp && stamp->may_be(file.stamp);
+}
+
 Result<bool> has_count(const fs::path& folder, const PoolFile& pool, Store& store) {
-  if (!serves_a_store(folder)) return remove_note(folder / NotedCount::kFile).map([] { return true; });
+  if (!serves_a_store(folder)) {
+    if (const Result<> removed = remove_note(folder / NotedCount::kFile); !removed)
+      return fail(removed.error());
+  }
   const Result<std::optional<NotedCount>> note = read_note<NotedCount>(folder);
-  if (!note || !*note) return note.map([](const auto& /*none*/) { return true; });
-  const NotedCount& noted = **note;
-  const Result<uint64_t> count = read_count(store, noted);
-  if (!count || *count >= noted.count) return count.map([](uint64_t /*high_enough*/) { return true; });
+  if (!note) return fail(note.error());
+  const NotedCount noted = note->value_or(NotedCount());
+  if (Result<bool> shows = shows_count(folder, pool, store, noted); shows != false) return shows;
   return list_suffixes(store, kTakeOvers, id_of(pool)).map([&](const std::set<std::string>& take_overs) {
     return !std::ranges::includes(noted.take_overs, take_overs);
   });
 }
 
-Error older_copy_error(const fs::path& folder) {
-  return {
-      Code::kUnavailable,
-      fmt::format("the store is an older copy of the one that {} holds blocks for. Put that one back, or go "
-                  "on with this one by `tidepool take-over`",
-                  folder.string())};
+Error older_copy_error(const fs::path& folder, const PoolFile& pool) {
+  constexpr const char* kOrElse = "or go on with this one by `tidepool take-over`";
+  if (!serves_a_store(folder)) {
+    return {Code::kUnavailable,
+            fmt::format("the store has none of the runs that an earlier release has left in {}. Use their "
+                        "store, {}",
+                        folder.string(), kOrElse)};
+  }
+  if (has_store_moved(folder, pool.store).value_or(false)) {
+    return {
+        Code::kConflict,
+        fmt::format("nothing shows that it is the store that {} holds blocks for, so it is a copy of that "
+                    "and may be older. Use that store, {}",
+                    folder.string(), kOrElse)};
+  }
+  return {Code::kUnavailable,
+          fmt::format("the store is an older copy of the one that {} holds blocks for. Put that one back, {}",
+                      folder.string(), kOrElse)};
 }
 
 Result<> check_count(const fs::path& folder, const PoolFile& pool, Store& store) {
   return has_count(folder, pool, store).and_then([&](bool has) {
-    return has ? Result<>() : fail(older_copy_error(folder));
+    return has ? Result<>() : fail(older_copy_error(folder, pool));
   });
 }
 
 Result<> advance_count(const fs::path& folder, const PoolFile& pool, Store& store,
-                       const std::string& identity) {
+                       const std::string& identity, const std::function<void(CountFile)>& on_raised) {
   if (!serves_a_store(folder)) return {};
   const Result<std::optional<NotedCount>> note = read_note<NotedCount>(folder);
   if (!note) return fail(note.error());
@@ -152,23 +181,56 @@ Result<> advance_count(const fs::path& folder, const PoolFile& pool, Store& stor
   if (!take_overs) return fail(take_overs.error());
   next.take_overs.merge(*take_overs);
   next.count = std::max(last.count, *count) + 1;
-  last.count = *count;
-  // Every writer of a key writes the same, and none is written again after its removal.
+  const bool is_taken_over = next.take_overs != last.take_overs;
+  if (*count > last.count) last.stamp = {};
+  last.count = is_taken_over ? *count : next.count - 1;
+  // A copy that has taken the store's place since the last look must not be left with a higher count.
+  const auto check_is_same = [&]() -> Result<> {
+    const Result<bool> is_same =
+        is_taken_over || last.count == 0 ? true : is_there({last.key(), last.stamp}, store);
+    if (is_same == true) return {};
+    return store.remove(next.key()).and_then([] {
+      return Result<>(fail(Code::kUnavailable, "it is a copy"));
+    });
+  };
+  // Every writer of a key writes the same, and none is written again once it has been noted.
   return store.put(next.key(), {wrap(FileKind::kStoreCount, StoredCount{id_of(pool), identity})})
+      .and_then([&] { return stamp_in(store, next.key()); })
+      .map([&](FileStamp stamp) { next.stamp = stamp; })
+      .and_then(check_is_same)
       .and_then([&] { return write_note(folder, next); })
+      .map([&] {
+        on_raised({next.key(), next.stamp});
+      })
       .and_then([&] { return last.count > 0 ? store.remove(last.key()) : Result<>(); });
 }
 
-Result<> check_marker_is_not_lost(Store& store) {
-  for (Store* part : store.parts()) {
-    const Result<std::string> id = read_store_id(*part);
-    if (!id) return fail(id.error());
-    const Result<std::string> former = id->empty() ? recall_identity(store, "") : std::string();
-    if (!former) return fail(former.error());
-    if (!former->empty())
-      return fail(Code::kUnavailable, "it has lost its id, which was in {}; {}", kStoreMarker, kMarkerAdvice);
+Result<bool> is_replaced_by_a_copy(const fs::path& folder, Store& store) {
+  const Result<std::optional<NotedCount>> note = read_note<NotedCount>(folder);
+  if (!note) return fail(note.error());
+  const std::optional<NotedCount>& noted = *note;
+  if (!noted) return false;
+  const Result<FolderPlace> place = read_place(folder);
+  if (!place) return fail(place.error());
+  if (place->host.empty()) return false;
+  const std::string key = ".pools/moves/" + noted->name;
+  if (!place->move.empty() && !place->is_move_told) {
+    return store.put(key, {Buffer(std::string(place->move))})
+        .and_then([&] { return note_move_is_told(folder); })
+        .map([] { return false; });
   }
-  return {};
+  const Result<Buffer> last = store.read_all(key);
+  if (!last && last.error().code == Code::kNotFound) return false;
+  return last.map([&](const Buffer& move) { return move.text() != place->move; });
+}
+
+Result<> check_marker_is_not_lost(Store& store) {
+  const Result<std::string> id = read_store_id(*store.parts().front());
+  if (!id) return fail(id.error());
+  const Result<std::string> former = id->empty() ? recall_identity(store, "") : std::string();
+  if (!former) return fail(former.error());
+  if (former->empty()) return {};
+  return fail(Code::kUnavailable, "it has lost its id, which was in {}; {}", kStoreMarker, kMarkerAdvice);
 }
 
 Result<bool> put_marker_back(const PoolFile& pool, bool replaces) {
@@ -176,7 +238,7 @@ Result<bool> put_marker_back(const PoolFile& pool, bool replaces) {
   if (!store) return fail(store.error());
   const Result<std::string> identity = recall_identity(**store, id_of(pool));
   if (!identity) return fail(identity.error());
-  return put_ids(**store, *identity, replaces);
+  return put_id(**store, *identity, replaces);
 }
 
 Result<bool> take_over_store(const PoolFile& pool, const fs::path& helper_folder) {

@@ -1,26 +1,44 @@
 // An old copy of a store has its id, and may be at its place: after a restore, or under a mount that is away.
 // A helper would give it the only copies of blocks, and take the runs that it lacks for removed. So each
-// helper keeps a rising count in the store, and notes it in its folder. A store with a lower count is such a
-// copy, and only the operator can say that the pool is to go on with it. These calls block.
+// helper keeps a rising count in the store, and notes it in its folder, in a folder store with the stamp of
+// that file. A store that lacks the very file is such a copy, and only the operator can say that the pool is
+// to go on with it. These calls block.
 //
-//   .pools/counters/FOLDER-COUNT    [pool, the store's ids]; FOLDER is drawn by a helper's folder
+//   .pools/counters/FOLDER-COUNT    [pool, the store's id]; FOLDER is drawn by a helper's folder
+//   .pools/moves/FOLDER             FolderPlace::move of the copy of that folder that was last let in
 //   .pools/take-overs/POOL-RANDOM   (empty)
 #pragma once
 
 #include "common/pool/pool_file.hpp"
 #include "common/store/store.hpp"
+#include "helper/setup/file_stamp.hpp"
 
 namespace tp {
 
+struct CountFile {
+  std::string key;
+  FileStamp stamp;
+};
+
+// One look. False is no proof of a copy, since the count may have risen: ask has_count().
+Result<bool> is_there(const CountFile& file, Store& store);
+
 // False if the store lacks the count that the folder has noted, and has not been taken over since. A folder
-// that holds nothing for any store forgets its count.
+// that holds nothing for any store forgets its count. One that has noted none, as those of earlier releases,
+// takes only a store that is where it was and has one of its runs.
 Result<bool> has_count(const std::filesystem::path& folder, const PoolFile& pool, Store& store);
-Error older_copy_error(const std::filesystem::path& folder);
+// kConflict if the pool file names a new location, and otherwise kUnavailable.
+Error older_copy_error(const std::filesystem::path& folder, const PoolFile& pool);
 // The same, but with that error for false.
 Result<> check_count(const std::filesystem::path& folder, const PoolFile& pool, Store& store);
-// Raises it, first in the store. Call it only after check_count(). `identity` is from identify_store().
+// Raises it, first in the store, and tells `on_raised` before the last one goes. Call it only after
+// check_count(). `identity` is from identify_store().
 Result<> advance_count(const std::filesystem::path& folder, const PoolFile& pool, Store& store,
-                       const std::string& identity);
+                       const std::string& identity, const std::function<void(CountFile)>& on_raised);
+
+// True if a copy of the folder has been let in since this one was. A folder that has just been let in says so
+// instead. Call it only while its helper is in the pool.
+Result<bool> is_replaced_by_a_copy(const std::filesystem::path& folder, Store& store);
 
 // kUnavailable if the store has lost its id, which helpers' folders may still name. It must not get a new
 // one.

@@ -28,6 +28,7 @@ PoolClock::PoolClock(Node& node) : node_(node), changed_(node.loop) {
   node_.date_unix_ms = [this] { return now().latest_unix_ms; };
   scope_.spawn(keep_time());
   scope_.spawn(watch_store_clock());
+  scope_.spawn(note_uptime());
 }
 
 TimeOfDay PoolClock::now() const {
@@ -123,6 +124,17 @@ Task<> PoolClock::watch_store_clock() {
     }
     next =
         read && (!told || believed_origin_ == own) ? Instant::max() : node_.loop.now() + kBetweenComparisons;
+  }
+}
+
+// The time from the last reading until the machine is switched off counts for no step's age.
+Task<> PoolClock::note_uptime() {
+  constexpr Duration kBetweenReadings = 10min;
+  for (;;) {
+    co_await sleep(node_.loop, kClockTick);
+    if (!node_.is_oldest() || now().clocks > 1) continue;
+    co_await node_.in_store(Lane::kControl, with_a_second_clock, now());
+    co_await sleep(node_.loop, kBetweenReadings);
   }
 }
 

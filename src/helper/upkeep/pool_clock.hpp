@@ -20,6 +20,7 @@ class PoolClock {
   Task<> keep_time();
   Task<bool> compare();
   Task<> watch_store_clock();
+  Task<> note_uptime();
 
   Node& node_;
   std::optional<TimeOfDay> origin_;         // When the monotonic clock read zero.

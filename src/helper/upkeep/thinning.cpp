@@ -81,7 +81,8 @@ class Thinner {
   [[nodiscard]] std::optional<int64_t> due_time(StepIndex index, int64_t date) const {
     std::optional<int64_t> due;
     for (const Expiry& rule : facts_.rules) {
-      if (rule.is_set() && has_later_steps(index, rule.keep_last)) lower(due, expires_at(rule, date));
+      if (rule.is_set() && has_later_steps(index, rule.keep_last))
+        lower(due, expires_at(rule, facts_.now.past_gaps(date)));
     }
     return due;
   }

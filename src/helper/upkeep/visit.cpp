@@ -289,7 +289,7 @@ Result<> Visit::thin(const Rules& rules, const TimeOfDay& now) {
 // Steps that were deleted early count as expired, so this goes by the run's own age.
 Result<> Visit::expire_run(const Rules& rules, const TimeOfDay& now) {
   const int64_t ended = note_.ended_unix_ms.value_or(now.latest_unix_ms);
-  const std::optional<int64_t> due = run_expires_at(rules, ended);
+  const std::optional<int64_t> due = run_expires_at(rules, now.past_gaps(ended));
   if (!due) return {};
   note_.ended_unix_ms = ended;
   if (*due > now.earliest_unix_ms) {

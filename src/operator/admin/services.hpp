@@ -12,6 +12,11 @@ Result<PoolFile> read_operator_file(const std::filesystem::path& path);
 Result<> check_etcd(const PoolFile& pool);
 Result<> check_prefix_is_free(const PoolFile& pool);
 
+// Makes the file's store the pool's. kConflict while a helper that has not drained has another. Blocks.
+Result<> name_store_in_etcd(const PoolFile& pool);
+// Lets in the helpers that wait because their folders have moved, and returns their ids. Blocks.
+Result<std::vector<std::string>> let_moved_helpers_in(const PoolFile& pool);
+
 // Where the helpers that etcd lists can be reached. None if it does not answer within a second, or the file
 // is a token.
 std::vector<Address> helpers_in_etcd(const PoolFile& pool);

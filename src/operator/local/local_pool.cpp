@@ -20,6 +20,7 @@
 #include "operator/local/local_etcd.hpp"
 #include "operator/local/local_helpers.hpp"
 #include "operator/local/migration.hpp"
+#include "operator/local/moved_pool.hpp"
 #include "operator/local/orphans.hpp"
 #include "operator/local/own_pool.hpp"
 #include "operator/local/process.hpp"
@@ -182,6 +183,12 @@ std::vector<int> dead_among(const PoolFolder& folder, std::vector<int> numbers) 
   return numbers;
 }
 
+// All its helpers have one pool file, so none can have the wrong store. They report any trouble with it.
+void name_store_if_stopped(const PoolFolder& folder) {
+  if (folder.helper_numbers().empty())
+    std::ignore = read_pool_file(folder.pool_file()).and_then(name_store_in_etcd);
+}
+
 // Every folder is started before any helper drains: after a crash, a ledger may need all of its members.
 Result<> carry_out(PoolFolder& folder, const ResizePlan& plan, const Waiting& waiting) {
   const auto start = [&] {
@@ -189,7 +196,9 @@ Result<> carry_out(PoolFolder& folder, const ResizePlan& plan, const Waiting& wa
     numbers.insert(numbers.begin(), plan.keep.begin(), plan.keep.end());
     return start_helpers(folder, numbers, waiting.patience, waiting.progress);
   };
-  return start_etcd(folder, waiting.progress)
+  return check_has_not_moved(folder)
+      .and_then([&] { return start_etcd(folder, waiting.progress); })
+      .map([&] { name_store_if_stopped(folder); })
       .and_then([&] { return migrate_if_needed(folder, waiting.progress); })
       .and_then(start)
       .and_then([&] { return apply_helper_options(folder, plan.keep, waiting.patience, waiting.progress); })
@@ -223,6 +232,7 @@ Result<> resize(PoolFolder& folder, int helpers, const Waiting& waiting) {
 Result<> drain_all(PoolFolder& folder, const Waiting& waiting) {
   const ResizePlan plan = plan_for(folder, 0);
   if (plan.drain.empty()) return {};
+  if (Result<> in_place = check_has_not_moved(folder); !in_place) return in_place;
   for (const fs::path& home : folder.process_folders()) resume_holder(home);
   // The dead could not join helpers of another release. All that those have saved is in their folders.
   if (!dead_among(folder, plan.drain).empty() && !check_not_refused(folder.root())) {
