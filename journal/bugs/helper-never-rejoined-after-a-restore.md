@@ -10,3 +10,5 @@ though etcd has its lease and its entry. It lasted for the 20 s or 60 s that wer
 Another guess is that it got its first copy from a seed that had yet to notice the restore. That copy has a higher revision than etcd, so every true change looks old.
 
 **Fix,** whatever the cause. A helper that has not joined restarts if etcd has answered three of its requests to join, and its copy has shown nothing of them. That takes about 9 s.
+
+**Test.** `test_a_helper_whose_copy_of_etcd_never_shows_that_it_has_joined_restarts` silences its watch. The fault itself is too rare to repeat.

@@ -1,7 +1,12 @@
 """etcd is emptied or restored under helpers that keep running."""
 
+import base64
 import contextlib
+import http.client
+import re
 import signal
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
@@ -198,3 +203,38 @@ def test_nor_does_a_compaction_past_all_that_they_have_seen(cluster, meanwhile):
     assert_published(cluster.store, [0])
     cluster.drain(*OLD)
     assert not any(restarts(cluster, name) for name in OLD)
+
+
+@contextlib.contextmanager
+def gateway_without_news(etcd):
+    """Gives the address of a proxy for it, whose watches fall silent once a helper writes its entry."""
+    silent = threading.Event()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            request = self.rfile.read(int(self.headers["Content-Length"]))
+            keys = map(base64.b64decode, re.findall(rb'"key": ?"([^"]*)"', request))
+            if self.path == "/v3/kv/txn" and any(b"pool/helpers/" in key for key in keys):
+                silent.set()
+            with contextlib.closing(http.client.HTTPConnection(etcd.url.removeprefix("http://"))) as far:
+                far.request("POST", self.path, request)
+                answer = far.getresponse()
+                self.send_response(answer.status)
+                self.end_headers()
+                for line in answer:
+                    if b'"events"' not in line or not silent.is_set():
+                        self.wfile.write(line)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_a_helper_whose_copy_of_etcd_never_shows_that_it_has_joined_restarts(tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "site")) as cluster, gateway_without_news(cluster.etcd) as url:
+        cluster.file.write_text(cluster.file.read_text().replace(cluster.etcd.url, url))
+        cluster.spawn("s1")
+        wait_until(lambda: restarts(cluster, "s1"), 30, "a restart")

@@ -42,7 +42,8 @@ Task<bool> RunsAtStart::are_finished() {
   if (!now || !*now) co_return false;
   if (!unfinished_) unfinished_ = **now;
   std::erase_if(*unfinished_, [&](const std::string& run) { return !(*now)->contains(run); });
-  co_return unfinished_->empty();
+  const bool are_all = unfinished_->empty();
+  co_return are_all;
 }
 
 }  // namespace tp

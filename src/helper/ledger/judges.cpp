@@ -118,6 +118,7 @@ Task<Result<std::optional<Epoch>>> seek_successor(Node& node, RunRef run) {
     asked.push_back(id);
   }
   std::vector<bool> is_lost;
+  is_lost.reserve(epoch.members.size());
   for (const Identity& member : epoch.members) is_lost.push_back(is_forgotten(node.directory, epoch, member));
   const auto members =
       ask_members(node, run->declaration.id, epoch, ReadLedger{.most_steps = 0}, kPatienceWithTheForgotten);
