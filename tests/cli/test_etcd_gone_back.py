@@ -187,15 +187,18 @@ def test_a_compaction_of_what_all_have_seen_restarts_nobody(cluster):
     assert not any(restarts(cluster, name) for name in OLD)
 
 
-@pytest.mark.parametrize("meanwhile", ["nothing", "a drain"])
-def test_nor_does_a_compaction_past_all_that_they_have_seen(cluster, meanwhile):
+@pytest.mark.parametrize("drain", ["before", "meanwhile"])
+def test_nor_does_a_compaction_past_all_that_they_have_seen(cluster, drain):
     run = open_run(cluster.file, run="r")
     save(run, 0, [0, 1])
     cluster.start("n1")
+    if drain == "before":
+        cluster.drain("n1")
+        cluster.status()
     cluster.signal(signal.SIGSTOP, *OLD)
     cluster.etcd.kill()
     cluster.etcd.start()
-    if meanwhile == "a drain":
+    if drain == "meanwhile":
         cluster.drain("n1")
     compact(cluster, 100)
     cluster.signal(signal.SIGCONT, *OLD)
