@@ -33,8 +33,11 @@ A tester mixed a step with `bash -c 'first; second'`. Bash becomes its last comm
 and a program began no earlier than its process was last seen running another (`test_a_shell_that_becomes_the_second_attempt_mixes_no_step`).
 
 A rank's own script could still restart a solver that had failed before it opened the run. That was taken to have no fix, but a solver that is linked with the library runs its code before `main`.
-A scripted rank's program now leaves an empty file as it loads the library, and removes it when it opens a run or exits with 0. The number of dead programs' files is part of the key. So attempts of different number get different runs, and the check fails the job.
+A scripted rank's program now leaves an empty file as it loads the library, and removes it when it exits with 0. The number of dead programs' files is part of the key. So attempts of different number get different runs, and the check fails the job.
 A refusal after any failure was rejected: a look for a checkpoint may fail in every rank. The price is a job in which only some ranks retry their start, which now fails loudly unless it has `--share` (`test_scripts_of_ranks_that_restart_their_solver_mix_no_step`).
+
+At first a program that had opened a run did not count. A tester then mixed a step with three attempts: if only rank 0's first had opened the run, rank 0's third had the count of rank 1's second.
+Now a rank with any failure before an opening counts all its failures. Ranks with none keep the first run, which refuses their second programs (`test_a_rank_s_third_attempt_completes_no_step_of_its_peer_s_second`).
 
 ## What has no fix
 
@@ -60,8 +63,10 @@ Such a launch is now refused there (`test_without_tidepool_run_a_range_of_ports_
 | Let the pool time processes on other machines, and refuse one that began after a writer had ended | A launcher may start one machine's rank after another's quick rank has ended. Ranks never wait for each other |
 | Have `tidepool run` keep the first launch's port taken | It cannot bind while that launch listens, and afterwards it races with the next |
 | Refuse MPICH with a range of ports under `tidepool run` too | That refuses every single launch at such a site, and `--share`, their only remedy, has no seats and so mixes more |
+| Put the solver's command line in the key | A restart may have the same one, and the ranks of one launch different ones |
+| Ask MPICH for its launch's name, which does differ in the fourth row | Only MPI's own socket gives it, and [a question at the wrong moment ends the job](launches-from-hosts-of-one-name-mix.md) |
 
 A refusal of any row would refuse its correct job, which follows the manual, while the manual rules out each of the four mistakes. What can be told apart is refused or kept apart by default.
 A mixed step also needs the first attempt's rank to be absent from the start. If the second attempt's other ranks then come, they are refused, and the job fails.
 
-`test_a_solver_that_fails_before_it_loads_the_library_mixes_no_step_with_its_restart` is expected to fail.
+A second reader added the last two of these trials, and refuted no row. `test_a_solver_that_fails_before_it_loads_the_library_mixes_no_step_with_its_restart` is expected to fail.

@@ -103,6 +103,17 @@ def test_scripts_of_ranks_that_restart_their_solver_mix_no_step(shared_pool, tmp
     assert steps(shared_pool, name) == [[], []]
 
 
+@pytest.mark.parametrize("name, second", [("refused", "start(2)"), ("early", "sys.exit(1)")])
+def test_a_rank_s_third_attempt_completes_no_step_of_its_peer_s_second(shared_pool, tmp_path, name, second):
+    """In the first attempt only rank 0 opens the run, so each rank has one failure before its last open."""
+    name = f"third {name}"
+    attempts = [shlex.join(command(shared_pool, name, text)) for text in (
+        "rank or start(2); os._exit(1)", f"rank or {second}\nstart(2); put([0], rank, value=2)",
+        "start(2); put([0], rank, value=3)")]
+    ended = job(*judged(MPICH), "-n", 2, "sh", "-c", " || ".join(attempts), TMPDIR=tmp_path)
+    assert ended.returncode != 0 and not any(steps(shared_pool, name))
+
+
 def test_but_they_may_run_tools_that_load_the_library(shared_pool, tmp_path):
     """One fails in every rank, as a look for a checkpoint may, and another runs in only one."""
     fails, passes, solver = (shlex.join(command(shared_pool, "tools", text))

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <cstdlib>
 #include <fstream>
 #include <sstream>
@@ -14,6 +15,8 @@ namespace tp {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kOpened = ".opened";  // Ends the name of the file of a program that has opened a run.
 
 struct Start {
   uint32_t failed = 0;
@@ -40,17 +43,29 @@ bool make_own_folder(const fs::path& folder) {
   return lstat(folder.c_str(), &found) == 0 && S_ISDIR(found.st_mode) && found.st_uid == geteuid();
 }
 
+// Failures after an opening need no count while they are the only ones: the run refuses a second program.
 uint32_t count_dead(const fs::path& folder) {
   uint32_t dead = 0;
+  bool have_all_opened = true;
   std::error_code gone;
   for (const auto& file : fs::directory_iterator(folder, gone)) {
     std::istringstream name(file.path().filename());
     uint32_t pid = 0;
     uint64_t birth = 0;
     char dash = 0;
-    if (name >> pid >> dash >> birth && !is_running(pid, birth)) ++dead;
+    if (!(name >> pid >> dash >> birth) || is_running(pid, birth)) continue;
+    ++dead;
+    have_all_opened &= file.path().extension() == kOpened;
   }
-  return dead;
+  return have_all_opened ? 0 : dead;
+}
+
+void note_exit(int status, void* /*unused*/) {
+  const Start& start = this_start();
+  if (status != 0 || start.owner != getpid()) return;
+  unlink(start.file.c_str());
+  unlink((start.file + kOpened).c_str());
+  rmdir(start.folder.c_str());
 }
 
 }  // namespace
@@ -70,14 +85,12 @@ void note_start() {
   const ProcessInfo& own = ancestry.processes().front();
   start = {start.failed, getpid(), folder, folder / fmt::format("{}-{}", own.pid, own.birth)};
   std::ofstream(start.file).close();
-  on_exit([](int status, void*) { status == 0 ? note_opening() : void(); }, nullptr);
+  on_exit(note_exit, nullptr);
 }
 
 void note_opening() {
   const Start& start = this_start();
-  if (start.owner != getpid()) return;
-  unlink(start.file.c_str());
-  rmdir(start.folder.c_str());
+  if (start.owner == getpid()) std::ignore = std::rename(start.file.c_str(), (start.file + kOpened).c_str());
 }
 
 uint32_t failed_starts() { return this_start().failed; }

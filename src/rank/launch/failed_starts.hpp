@@ -10,7 +10,8 @@ namespace tp {
 
 // As the library loads.
 void note_start();
-// This program has opened a run, so the pool knows of it. Its failure does not count.
+// This program has opened a run, so the pool knows of it. Its failure counts only beside one that the pool
+// has not heard of.
 void note_opening();
 // Of this rank, before this program was loaded.
 uint32_t failed_starts();
