@@ -83,5 +83,21 @@ def test_its_steps_expire_again_once_its_archived_windows_are_skipped(tmp_path):
     assert list(tidepool.results(store)) == ["sea"] and tidepool.results(store)["sea"].steps()[0] > 0
 
 
+def test_skipping_spares_the_windows_of_steps_that_came_after_the_upgrade(tmp_path, make_pool):
+    """No archive has those, and their steps expire."""
+    store = without_windows_or_note(tmp_path)
+    pool = make_pool(3, "--store", store)
+    with tidepool.connect(pool.file) as client:
+        sim = client.open("sea", run="0", writer=0, writers=1, keep_last=9)
+        for number in range(7, 15):
+            with sim.step(number, time=number) as step:
+                step.put("u", [number, 1.0], mean_over=3, periodic=True)
+    tidepool.results(store)["sea"].wait(14, timeout=60)
+    pool.down()
+    run_tidepool("upkeep", store, "sea", "--old-windows", "skip")
+    windows = tidepool.results(store)["sea.over3"]
+    assert [windows[number]["u_mean"][0] for number in windows.steps()] == [7, 10, 13]
+
+
 if __name__ == "__main__":
     write(sys.argv[1])

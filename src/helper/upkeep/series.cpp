@@ -139,6 +139,24 @@ Result<> close_former_windows(Store& store, const Run& source, const WindowsHome
       [&](bool closed) { return closed ? Result<>() : close_windows(store, source, target, 0); });
 }
 
+// The most windows that an earlier release can have published. A job may have gone on with the run since, and
+// only the manifests of later releases name their run.
+Result<uint64_t> count_archivable(const Run& source, std::span<const StepState> steps, uint32_t length) {
+  StepIndex first_new = steps.size();
+  for (StepIndex step = steps.size(); step-- > 0;) {
+    if (steps[step] == StepState::kDeleted) continue;
+    const Result<std::optional<Manifest>> manifest =
+        read_manifest(source.store(), source.declaration(), step);
+    if (!manifest) return fail(manifest.error());
+    if (!*manifest) continue;
+    if ((*manifest)->run == RunUid::kUnknown) break;
+    first_new = step;
+  }
+  return source.closed().map([&](bool closed) -> uint64_t {
+    return (first_new + (closed && first_new == steps.size() ? length - 1 : 0)) / length;
+  });
+}
+
 bool is_open() { return true; }
 
 }  // namespace
@@ -185,9 +203,9 @@ Result<bool> Series::begin_first(StepIndex thinned, OldWindows old) {
   if (std::ranges::count(later, StepState::kDeleted) > 0) {
     if (old == OldWindows::kAsk) return false;
     if (old == OldWindows::kSkip) {
-      const Result<bool> closed = source_.closed();
-      if (!closed) return closed;
-      done = (steps->size() + (*closed ? length_ - 1 : 0)) / length_;
+      const Result<uint64_t> archived = count_archivable(source_, *steps, length_);
+      if (!archived) return fail(archived.error());
+      done = std::max(done, *archived);
     }
   }
   if (done <= progress_.next) return declare().map(is_open);
