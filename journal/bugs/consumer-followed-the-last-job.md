@@ -19,6 +19,11 @@ And of two batch jobs at once whose runs' names showed neither, a consumer took 
 | `open` waits for the note | It would add a write of the store to the first stall. A rank sends it in the background, and `close` waits for it until 3 s after the `open`. |
 | The same rule for ADIOS2 readers | As with BP5, a job that opens a file for reading wants the one that is there, such as an earlier job's checkpoint. |
 
+## Still open
+
+A rank that Open MPI starts by `ssh` lacks the batch job's variables. If all ranks do, the run gets no note, and the job's consumer waits in vain.
+To take a run that has no note would take a neighbour's, whose note may still be on its way (`test_a_batch_consumer_finds_a_run_whose_ranks_were_all_started_by_ssh`).
+
 ## What has no fix
 
 Two processes that share no job. Take two scripts, after Monday's run has finished:
@@ -28,8 +33,11 @@ Two processes that share no job. Take two scripts, after Monday's run has finish
 | `./consumer` | Monday's run. The manual has always let `wait` give a finished run, as for a quick producer, or for a run of windows that is read afterwards |
 | `./consumer & sleep 60; ./producer` | Tuesday's run |
 
-For a minute the consumer sees the same store, variables and processes in both. The delay can be any. So to wait or to refuse breaks the first, and to answer is wrong in the second.
-The default keeps the first working, and is not silent in the second: if the run began before the consumer and is not open, the wait names it on standard error, with the remedy.
+For a minute the consumer sees the same store, variables and processes in both. The delay can be any. So to wait for good or to refuse breaks the first, and to answer is wrong in the second.
+
+A second reader found no fault in that, but a safer default. The plainest script, `./consumer & ./producer`, has next to no delay, and a short wait breaks nothing.
+So if the newest run began before the consumer and is not open, the wait goes on until 5 s after the consumer began, or until its timeout. It then gives that run, and names it on standard error, with the remedy.
+That costs the first script up to 5 s, once, which `any_job` or `results[name]` avoids. A longer wait would save more slow producers and cost every such script more.
 
 | Tried against that | Why it fails |
 |---|---|

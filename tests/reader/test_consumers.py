@@ -8,6 +8,7 @@ import pytest
 import tidepool
 from open_bugs.expecting import expect, open_bug
 from support.build import TIDEPOOL, run_program
+from writer.ranks import through_ssh
 
 PRODUCER = """
 import sys, tidepool
@@ -98,6 +99,20 @@ def test_a_consumer_passes_over_a_run_that_a_neighbouring_batch_job_has_named(sh
     assert results.wait(name, timeout=0).run == "case-41"
 
 
+@open_bug("no rank knows the job, so none leaves its note in the run")
+def test_a_batch_consumer_finds_a_run_whose_ranks_were_all_started_by_ssh(shared_pool, monkeypatch, tmp_path):
+    monkeypatch.delenv("TIDEPOOL_RUN")
+    monkeypatch.setenv("LSB_JOBID", "61")
+    run_program(*through_ssh(tmp_path)[:-1], "127.0.0.2:1", "-n", 1, sys.executable, "-c", PRODUCER,
+                shared_pool.dir, "remote", "today", "case")
+    results = tidepool.results(shared_pool.store)
+    assert results["remote"].run == "case"
+    try:
+        results.wait("remote", timeout=0)
+    except TimeoutError as error:
+        expect(False, str(error))
+
+
 def test_a_job_that_goes_on_with_a_run_has_it_and_its_windows_too(shared_pool, monkeypatch):
     monkeypatch.delenv("TIDEPOOL_RUN")
     writer = """import sys, numpy, tidepool
@@ -132,3 +147,19 @@ def test_a_consumer_in_no_job_is_told_if_its_run_was_over_before_it_began(shared
     assert (quick.stdout, quick.stderr) == ("monday\n", "")
     late = run_program(*consumer, "true")
     assert late.stdout == "monday\n" and "began before this program and is finished" in late.stderr
+
+
+def test_a_consumer_in_no_job_follows_a_producer_that_begins_just_after_it(shared_pool, monkeypatch):
+    monkeypatch.delenv("TIDEPOOL_RUN")
+    run_program(sys.executable, "-c", PRODUCER, shared_pool.dir, "soon", "monday")
+    consumer = """import subprocess, sys, threading
+producer = subprocess.Popen(sys.argv[2:], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+producer.stdout.readline()
+import numpy, tidepool
+threading.Timer(0.3, producer.stdin.close).start()
+print(*(step["day"][...] for step in tidepool.results(sys.argv[1]).wait("soon").follow(timeout=60)))
+sys.exit(producer.wait())"""
+    ready = "import sys, tidepool; print(flush=True); sys.stdin.read()"
+    done = run_program(sys.executable, "-c", consumer, shared_pool.dir, sys.executable, "-c",
+                       ready + PRODUCER, shared_pool.dir, "soon", "tuesday")
+    assert (done.stdout, done.stderr) == ("tuesday\n", "")

@@ -17,6 +17,9 @@
 namespace tp::capi {
 namespace {
 
+// How long after a consumer in no job its producer may open a run, if the newest is over.
+constexpr Duration kHeadStart = 5s;
+
 // NOLINTNEXTLINE(cert-err58-cpp)
 const std::chrono::system_clock::time_point kLoaded = std::chrono::system_clock::now();
 
@@ -50,21 +53,24 @@ Result<bool> is_of_job(const Run& run, uint64_t job) {
 }
 
 // Nothing tells a reader of yesterday's results from a consumer whose producer has yet to begin. To refuse
-// would break the first, so both are told. A run's sequence is about the time of its declaration.
-void remark_if_over(const Run& run) {
+// would break the first, so both wait a little, and are then told. A run's sequence is about the time of its
+// declaration.
+Result<Run> run_for_no_job(const Run& run, bool may_wait) {
   if (std::chrono::milliseconds(run.info().sequence) >= kLoaded.time_since_epoch() || is_of_this_process(run))
-    return;
+    return run;
   const RunState state = run.state().value_or(RunState::kOpen);
-  if (state == RunState::kOpen) return;
+  if (state == RunState::kOpen) return run;
+  if (may_wait) return fail(Code::kNotFound, "a new run may be about to begin");
   print_notice(
       fmt::format(
           "the wait for '{}' gives the run '{}', which began before this program and is {}. To wait for "
           "a new run, start its producer and this program under one `tidepool run`",
           run.id().name, run.id().run, name_of(state))
           .c_str());
+  return run;
 }
 
-Result<Run> run_of_job(const std::vector<Run>& runs, const Surroundings& surroundings) {
+Result<Run> run_of_job(const std::vector<Run>& runs, const Surroundings& surroundings, bool may_wait) {
   std::optional<Job> job = inherited_job(surroundings);
   std::string name = surroundings.text(kRunVariable);
   if (job && name.empty()) name = job->name;
@@ -74,10 +80,7 @@ Result<Run> run_of_job(const std::vector<Run>& runs, const Surroundings& surroun
   }
   uint64_t key = job ? key_of_job(*job) : 0;
   if (name.empty()) key = key_of_batch_job(surroundings).value_or(0);
-  if (name.empty() && key == 0) {
-    remark_if_over(runs.back());
-    return runs.back();
-  }
+  if (name.empty() && key == 0) return run_for_no_job(runs.back(), may_wait);
   for (const Run& run : std::views::reverse(runs)) {
     const bool is_named = !name.empty() && (run.id().run == name || is_with_key(run.id().run, name));
     if (is_named || is_of_this_process(run)) return run;
@@ -93,12 +96,18 @@ Result<Run> run_of_job(const std::vector<Run>& runs, const Surroundings& surroun
 Result<Run> await_run_of_job(const Reader& reader, const std::string& simulation,
                              std::chrono::milliseconds timeout) {
   const Instant deadline = std::chrono::steady_clock::now() + timeout;
-  for (Lookout lookout(reader, simulation);;
-       lookout.wait(nullptr, 0, deadline - std::chrono::steady_clock::now())) {
-    Result<Run> run =
-        reader.runs(simulation).and_then([](const std::vector<Run>& runs) { return run_of_job(runs, {}); });
+  const Duration head_start_left = kHeadStart - (std::chrono::system_clock::now() - kLoaded);
+  const Instant patient_until =
+      std::min(deadline, std::chrono::steady_clock::now() + std::min(head_start_left, kHeadStart));
+  for (Lookout lookout(reader, simulation);;) {
+    const bool may_wait = std::chrono::steady_clock::now() < patient_until;
+    Result<Run> run = reader.runs(simulation).and_then([&](const std::vector<Run>& runs) {
+      return run_of_job(runs, {}, may_wait);
+    });
     if (run || run.error().code != Code::kNotFound) return run;
-    if (std::chrono::steady_clock::now() >= deadline) return fail(Code::kTimeout, "{}", run.error().message);
+    if (!may_wait && std::chrono::steady_clock::now() >= deadline)
+      return fail(Code::kTimeout, "{}", run.error().message);
+    lookout.wait(nullptr, 0, (may_wait ? patient_until : deadline) - std::chrono::steady_clock::now());
   }
 }
 

@@ -199,15 +199,15 @@ class StoreHandle:
 class RunHandle:
     """The run that is named, or the newest. With `source_of`, the one that gives the timeline that step.
 
-    With `of_job`, the one of this process's job, or else it raises Timeout.
+    With `of_job`, the one of this process's job, or else it raises Timeout after `seconds`.
     """
 
     @_asks_store
     def __init__(self, store: StoreHandle, name: str, run: str | None = None, source_of: int | None = None,
-                 of_job: bool = False):
+                 of_job: bool = False, seconds: float = 0):
         self.store = store
         if of_job:
-            self.pointer = _handle(self, _run_close, _wait, store.pointer, name, 0)
+            self.pointer = _handle(self, _run_close, _wait, store.pointer, name, math.ceil(seconds * 1000))
         elif source_of is None:
             self.pointer = _handle(self, _run_close, _run_open, store.pointer, name, run)
         else:

@@ -14,6 +14,7 @@ from ._series import looks
 from .run import Run
 from .timeline import Timeline
 
+FIRST_WAIT_SECONDS = 5.0  # For so long the library may pass over a run that has ended.
 REMARK_SECONDS = 60
 
 
@@ -52,13 +53,14 @@ class Results(Mapping[str, Run]):
                     functools.partial(Lookout(self._store, name).wait, None, 0))
         next(due)
         remark_at = time.monotonic() + REMARK_SECONDS
+        seconds = FIRST_WAIT_SECONDS if timeout is None else min(max(timeout, 0), FIRST_WAIT_SECONDS)
         with time_limit(timeout):
             while True:
                 try:
                     return Run(RunHandle(self._store, name, None if run is None else str(run),
-                                         of_job=run is None and not any_job))
+                                         of_job=run is None and not any_job, seconds=seconds))
                 except (Missing, errors.Timeout) as error:
-                    cause = error
+                    cause, seconds = error, 0
                 if time.monotonic() >= remark_at:
                     remark_at = math.inf
                     print(f"tidepool: still waiting: {cause}", file=sys.stderr)
