@@ -20,6 +20,14 @@ A run is given `intact` first and `intact-given` second, since only the second m
 
 ## What has no fix
 
-A file that was lost before the walk reached its run. The store is then, byte for byte, what the earlier release would have left with one step fewer, with an earlier snapshot as the last, or after an `rm` in a full store.
+A file that was lost before the walk reached its run. The store is then, byte for byte, what the earlier release would have left had it been killed just before that manifest, with an earlier snapshot as the last, or after an `rm` in a full store.
 A reader has nothing else to go by, and must take those for what they are, or no store of that release would open. No wrong value is given in any of these cases: the step is absent.
 A store that has taken no write since the upgrade is the same case, since no mark can be added to it.
+
+A second reader looked for other witnesses, with release 0.3.1's own programs:
+
+| Tried | Outcome |
+|---|---|
+| Remove, empty or corrupt each file of closed and idle runs, after the upgrade | `fsck` fails whenever a reader's answer changes |
+| The ledger of a killed pool, which counts the published steps | It does show the loss, once the run is next idle or closed. Until then `fsck` passes. So the loss stays unseen only if the helpers' folders are lost too |
+| Take a step's folder without a manifest for a loss | A pool that was killed leaves those, and its job sends the step again |

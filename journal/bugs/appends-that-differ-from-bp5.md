@@ -29,5 +29,6 @@ An idle run loses its roster, and takes no note. So each appender leaves a note 
 | Ask etcd for a later run | A finished run leaves it at once. |
 
 Each `Open` for writing now costs its rank 0 a listing of the simulation's runs, as an append does. A run of another pool, or one that is not ADIOS2's, leaves no note. It supersedes the open run's later steps, as any newer run does those of a job that is still writing.
+With the store up, the append would have followed it, so that case is open (`test_an_append_waits_for_the_store_if_a_plain_writer_has_begun_the_simulation_anew`). The helper that declares a run could leave the note for any writer of its own pool.
 
 **Tests.** `test_an_append_waits_for_the_store_if_another_program_has_rewritten_the_file` and the one after it.

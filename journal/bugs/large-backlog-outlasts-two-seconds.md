@@ -1,6 +1,6 @@
 # The repair of a large backlog outlasts 2 s
 
-The case that was found, a backlog that lies idle, [is fixed](#reinforcing-an-idle-backlog). For a burst that has just arrived, [the only fix is to bear two failures](#the-last-burst).
+The case that was found, a backlog that lies idle, [is fixed](#reinforcing-an-idle-backlog). For a burst that has just arrived, [the only fix is to bear two failures](#the-last-burst). A backlog that [fills staging](#a-backlog-that-fills-staging) is open.
 
 **Found** by the tester of the core, with the store down and over 1 GB on each helper. A second disk that was lost 2 s after the first destroyed blocks.
 
@@ -52,8 +52,19 @@ What is left is the time until that work is done. The BUSY that would bound it i
 8. Made by helpers after the acknowledgement, it costs at least k + 1 transfers for k records, since a parity depends on every record and they are on k machines. That is as much again as the burst itself.
 9. A burst with B under R T needs no BUSY, and is still lost within the time of point 4.
 
-So a pool that bounds the gap in every burst bears two failures, and pays for it. A pool that is set to bear one cannot. Staging space is bounded too: blocks that fill it have no room for more protection, unless every pool reserves that of `--failures 2`.
+So a pool that bounds the gap in every burst bears two failures, and pays for it. A pool that is set to bear one cannot.
+
+A further reader could not refute that. Two failures cannot be the default, since they need five failure domains, and lengthen every stall.
+To reinforce at once after every burst would repeat its traffic while the store is taking the same blocks, and still leave the time of point 4.
 
 **By default** the pool is safe within its promise of one failure. Repair begins at once and never waits for the store, `status` and the metrics give the exposed bytes, and a block that two losses have destroyed is reported, is never published as whole, and is taken again if it is resent.
 
 **Test.** `Repair.ExpectedFailureABurstOutlivesASecondLossAfterTwoSeconds` gives the other disks 3 s of copying, on the simulated clock. It loses 13 blocks of 60, and may lose at most 30.
+
+## A backlog that fills staging
+
+Blocks that fill staging leave no room for their further protection, however long they wait. That was thought to have no fix but the room of `--failures 2` in every pool.
+It has one. While the store takes nothing, a helper could count the room that its backlog still needs as used, and answer BUSY that much sooner.
+A backlog that grows slowly already pays just that, and a burst with a sound store would pay nothing. It is not built.
+
+**Test.** `Backlog.ExpectedFailureOneThatFillsStagingOutlivesASecondLoss` loses blocks after two idle minutes.

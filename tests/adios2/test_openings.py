@@ -9,6 +9,7 @@ import pytest
 
 import tidepool
 from faults.rig.network import namespaces_unavailable
+from open_bugs.expecting import expect, open_bug
 from support.adios2_site import WRITE, values_in
 from support.build import TIDEPOOL
 from support.layout import RunPattern
@@ -238,6 +239,20 @@ def test_an_append_waits_for_the_store_if_another_program_has_rewritten_the_file
     append_in_an_outage(site, make_pool(3), "other({'Finish': 'true'}, 'f', 'w', 1)", seconds=6)
     assert values_in(site, "f", 1) == [1, 9]
     assert len(tidepool.results(site.pool.store).runs("f")) == 3
+
+
+@open_bug("only an ADIOS2 writer of the same pool tells the open run's ledger")
+def test_an_append_waits_for_the_store_if_a_plain_writer_has_begun_the_simulation_anew(site, make_pool):
+    pool = make_pool(3)
+    writer = f"""import tidepool
+sim = tidepool.connect('{pool.file}').open('f', writer=0, writers=1)
+with sim.step(0) as step:
+    step.put('n', 1)
+sim.finish(0)"""
+    words = ["env", f"PYTHONPATH={Path(tidepool.__file__).parents[1]}", sys.executable, "-c", writer]
+    append_in_an_outage(site, pool, f"subprocess.run({words}, check=True)", seconds=6)
+    values = values_in(site, "f", 0)
+    expect(len(tidepool.results(pool.store).runs("f")) == 3, f"the step went into a superseded run: {values}")
 
 
 def test_an_append_also_waits_for_the_store_if_its_run_was_idle_during_the_rewrite(site, make_pool):

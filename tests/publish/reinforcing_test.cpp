@@ -1,4 +1,6 @@
 // A large backlog that waits for the store gets ready for a second loss.
+#include <gtest/gtest-spi.h>
+
 #include "publish/holder_pool.hpp"
 
 namespace tp::testing {
@@ -98,6 +100,24 @@ TEST(Backlog, ReinforcingLeavesTheRoomForRepairs) {
   pool.destroy(0);
   pool.wait(3 * HolderPool::kLease);
   for (const size_t number : pool.running()) EXPECT_EQ(pool.holders[number].depot.exposure().bytes, 0);
+}
+
+TEST(Backlog, ExpectedFailureOneThatFillsStagingOutlivesASecondLoss) {
+  HolderPool pool("");
+  for (const char domain : {'a', 'b', 'c', 'd'}) pool.join(domain, 112 * kMiB);
+  pool.break_store();
+  for (const size_t first : {0, 2}) {
+    pool.holders[first].intake_is_busy = true;
+    while (!pool.holders[first].depot.full()) pool.save(first, first + 1, kBytes);
+  }
+  for (Holder& holder : pool.holders) holder.intake_is_busy = false;
+  pool.wait(2min);
+  slow_disks(pool);
+  pool.destroy(0);
+  pool.wait(2s);
+  pool.destroy(1);
+  const size_t lost_blocks = pool.lost().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_blocks, 0), "lost_blocks");
 }
 
 }  // namespace
