@@ -186,6 +186,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [A run's folder belongs to its uid](run-folder.md). **Partly superseded** by [one-layout](one-layout.md): nesting, and marks of used names.
 - [One uid, one history: the layout of a store](one-layout.md)
 - [A catalog, and shards that come and go](catalog-and-shards.md)
+- [Packs are placed late, and hedged](packs-are-placed-late.md)
 - [Marking the runs of earlier releases, once](upgrade-once.md)
 - [The ledger's chain lies apart from the run's folder](chain-apart-from-the-folder.md)
 - [Telling an old copy of the store, and a lost marker](counts-in-the-store.md)
