@@ -10,6 +10,7 @@ That missed a server that loses and regains its volume between two looks, and on
 
 **Fix.** The server copies the marker beside the file, which it can do only on the store's volume. The write succeeds only if one listing shows that *witness*, with the marker's tag or bytes, and the file, with the tag that the write got. The listing replaces the look after the write.
 A failed write can leave its file on the other volume, where others may read it. So they make the same listing before a pack or a manifest lets anything go (`Store::confirm`), and whenever they read a file of a ledger.
+A run's pointer at first had no witness, and one that landed elsewhere left saved steps unreadable. Waiting for those of the pointer and the declaration took an opening to 17 requests in turn. So they are checked, and written again, in the background, and the ledger's first link waits for that.
 
 | Considered | Why not |
 |---|---|
@@ -23,4 +24,4 @@ A failed write can leave its file on the other volume, where others may read it.
 
 **Cost.** A step's files on one bucket share a witness, so a pack takes a listing of its step in place of a read. Those that find no witness yet take two more requests. A manifest or a file of a ledger takes two more, none of them in turn.
 
-**What has no witness.** An answer that a file is absent still rests on the look that follows it. A false one lets nothing go: it makes a helper write a file again or aside, or wait. A declaration, a pointer and empty marks have none either. A helper that is killed in a write can leave a witness of a few bytes.
+**What has no witness.** An answer that a file is absent still rests on the look that follows it. A false one lets nothing go: it makes a helper write a file again or aside, or wait. Empty marks have none either. A helper that is killed in a write can leave a witness of a few bytes.

@@ -72,3 +72,19 @@ def test_a_pack_that_lands_on_a_shard_s_other_volume_is_written_again(make_pool,
             save(run, step)
         assert_published(store, list(range(8)))
         assert keys_with(dict(shard.written), ".pack")
+
+
+@pytest.mark.parametrize("depth", [2, 3], ids=["pointer", "declaration"])
+def test_a_run_whose_opening_lands_on_another_volume_keeps_what_it_saves(make_pool, monkeypatch, depth):
+    with serve_bucket(monkeypatch) as server:
+        pool = make_pool(3, "--store", server.location)
+        wrong = {}
+
+        def volume(method, key):
+            is_first = method == "PUT" and key.endswith("/declaration") and key.count("/") == depth
+            return wrong if is_first and not wrong else server.objects
+
+        server.volume = volume
+        save(open_run(pool.file, run="r"), 0)
+        assert wrong
+        assert_published(server.location, [0])

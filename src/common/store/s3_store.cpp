@@ -58,16 +58,11 @@ class S3Store final : public Store {
   explicit S3Store(S3Location location) : client_(std::move(location)) {}
 
   Result<> put(const std::string& key, const Buffers& contents) override {
-    return write("write", key, contents, [&] { return put_checked(key, contents); }).map([](bool) {});
+    return write("write", key, contents, &S3Store::put_checked).map([](bool) {});
   }
 
-  // Always with MD5: a file that has been created unchecked cannot be written again.
   Result<bool> create(const std::string& key, const Buffers& contents) override {
-    const auto settles = [](const S3Response& response) {
-      return response.status == 412 || is_stored(response);
-    };
-    const S3Request request{.method = "PUT", .headers = {"If-None-Match: *"}, .body = &contents};
-    return write("create", key, contents, [&] { return send_with_md5("create", key, request, settles); });
+    return write("create", key, contents, &S3Store::create_checked);
   }
 
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
@@ -105,6 +100,7 @@ class S3Store final : public Store {
   }
 
   Result<> remove(const std::string& key) override {
+    witness_.await_name(key);
     return send("remove", key, {.method = "DELETE"}, is_removed).map([](const S3Response&) {});
   }
 
@@ -133,16 +129,26 @@ class S3Store final : public Store {
   }
 
   // True if the server has stored it.
-  template <class Send>
   Result<bool> write(std::string_view action, const std::string& key, const Buffers& contents,
-                     const Send& send_it) {
+                     Result<S3Response> (S3Store::*send_it)(const std::string&, const Buffers&)) {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
     Witness::Check check = witness_.begin_write(key, total_size(contents));
-    const Result<S3Response> response = send_it();
+    const Result<S3Response> response = (this->*send_it)(key, contents);
     if (!response) return fail(response.error());
     const Result<> shown = check.end_write(is_stored(*response) ? response->etag : "");
     if (!shown) return failure(action, key, shown.error());
+    if (is_stored(*response) && client_.location().uses_witnesses)
+      witness_.see_to_name(key, [=, this] { std::ignore = (this->*send_it)(key, contents); });
     return is_stored(*response);
+  }
+
+  // Always with MD5: a file that has been created unchecked cannot be written again.
+  Result<S3Response> create_checked(const std::string& key, const Buffers& contents) {
+    const auto settles = [](const S3Response& response) {
+      return response.status == 412 || is_stored(response);
+    };
+    return send_with_md5("create", key, {.method = "PUT", .headers = {"If-None-Match: *"}, .body = &contents},
+                         settles);
   }
 
   // A server that has verified a CRC repeats it in its answer. Until one has, MD5 goes with it.
@@ -190,8 +196,8 @@ class S3Store final : public Store {
   }
 
   S3Client client_;
-  Witness witness_{client_};
   std::atomic<Crc> crc_ = Crc::kUntried;
+  Witness witness_{client_};  // Its threads may write, so it goes first.
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "common/store/s3_witness.hpp"
 
 #include <algorithm>
+#include <thread>
 
 #include "common/store/keys.hpp"
 #include "common/store/s3_listing.hpp"
@@ -12,6 +13,8 @@ namespace {
 constexpr size_t kMostRemembered = 4096;
 constexpr std::chrono::seconds kReadCountsFor(30);
 constexpr int kMostLooks = 3;  // Tidying or a user may remove a witness.
+constexpr int kMostWritesOfAName = 8;
+constexpr std::chrono::milliseconds kNamePause(250);
 
 bool has_part(std::string_view key, std::string_view part) {
   return key.find(part) != std::string_view::npos;
@@ -19,6 +22,10 @@ bool has_part(std::string_view key, std::string_view part) {
 
 bool is_of_a_ledger(std::string_view key) {
   return key.starts_with(".ledgers/") || has_part(key, "/ledgers/") || has_part(key, "/epochs/");
+}
+
+bool is_of_a_name(std::string_view key) {
+  return !has_part(key, "/.ballots-") && (key.ends_with("/declaration") || has_part(key, "/head/"));
 }
 
 // Files on the strength of which a record or a vote may go.
@@ -80,11 +87,13 @@ Result<> Witness::Check::end_write(const std::string& etag) {
   if (owner_ == nullptr) return {};
   return find_etag().and_then([&](const std::optional<std::string>& listed) -> Result<> {
     if (!listed || !may_be_same(*listed, unquoted(etag))) return not_on_the_volume();
-    return {};
+    return is_of_a_ledger(key_) ? owner_->await_names([](const std::string& /*any*/) { return true; })
+                                : Result<>();
   });
 }
 
 Witness::~Witness() {
+  std::ignore = await_names([](const std::string& /*any*/) { return true; });
   for (const std::future<void>& removal : removals_) removal.wait();
 }
 
@@ -100,6 +109,43 @@ Witness::Check Witness::begin_write(const std::string& key, uint64_t bytes) {
   const bool is_needed = !marker_.id.empty() && bytes > 0 && needs_a_witness(key);
   lock.unlock();
   return {is_needed ? this : nullptr, key};
+}
+
+void Witness::see_to_name(const std::string& key, std::function<void()> write_again) {
+  if (!is_of_a_name(key) || marker().id.empty()) return;
+  const auto see_to = [this, key, write_again = std::move(write_again)] {
+    for (int writes = 1;; ++writes) {
+      Result<> shown = Check(this, key).end_write("");
+      if (shown || writes == kMostWritesOfAName) return shown;
+      if (shown.error().code == Code::kNoSpace) return Result<>();  // Then its link finds none either.
+      std::this_thread::sleep_for(kNamePause * (writes - 1));
+      write_again();
+    }
+  };
+  std::shared_future<Result<>> outcome = std::async(kOnAThreadIfAny, see_to);
+  const std::lock_guard lock(mutex_);
+  names_.emplace(key, std::move(outcome));
+}
+
+void Witness::await_name(const std::string& key) {
+  if (is_of_a_name(key) && client_.location().uses_witnesses)
+    std::ignore = await_names([&](const std::string& other) { return other == key; });
+}
+
+Result<> Witness::await_names(const std::function<bool(const std::string&)>& is_awaited) {
+  std::unique_lock lock(mutex_);
+  const auto names = names_;
+  lock.unlock();
+  Result<> all;
+  for (const auto& [key, outcome] : names) {
+    if (is_awaited(key) && !outcome.get()) all = outcome.get();
+  }
+  lock.lock();
+  std::erase_if(names_, [&](const auto& name) {
+    return is_awaited(name.first) &&
+           name.second.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  });
+  return all;
 }
 
 // What a failed write has left on another volume can be read there. A process that only reads may lack the

@@ -44,6 +44,12 @@ class Witness {
   Witness& operator=(const Witness&) = delete;
 
   Check begin_write(const std::string& key, uint64_t bytes);
+  // For a file that has just been stored. If it is a run's declaration or pointer, it gets its witness in the
+  // background, and is written again until it has one, since an opening must not take longer. Nothing is
+  // saved in a run before its ledger's first link, so a write of a ledger waits for that.
+  void see_to_name(const std::string& key, std::function<void()> write_again);
+  // Call it before a removal, which such a write would undo.
+  void await_name(const std::string& key);
   // For each answer that has a file's bytes. Fails for a file of a ledger that the store's volume lacks.
   Result<> note_read(const std::string& key, const S3Response& response);
   // As Store::confirm().
@@ -63,6 +69,7 @@ class Witness {
   };
 
   Marker marker();
+  Result<> await_names(const std::function<bool(const std::string&)>& is_awaited);
   Result<> make(const std::string& witness);
   Result<bool> is_copy_of_marker(const std::string& witness, const std::string& etag);
   Result<std::optional<std::string>> look(const std::string& key, const std::string& prefix,
@@ -77,6 +84,7 @@ class Witness {
   bool has_written_ = false;
   std::map<std::string, std::string> shown_;  // The tags of files that have lately been seen with a witness.
   std::deque<Read> manifests_read_;           // Lately.
+  std::multimap<std::string, std::shared_future<Result<>>> names_;
   std::vector<std::future<void>> removals_;
 };
 
