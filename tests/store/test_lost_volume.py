@@ -88,3 +88,13 @@ def test_a_run_whose_opening_lands_on_another_volume_keeps_what_it_saves(make_po
         save(open_run(pool.file, run="r"), 0)
         assert wrong
         assert_published(server.location, [0])
+
+
+def test_a_run_may_be_named_like_the_folders_that_get_witnesses(make_pool, monkeypatch):
+    with serve_bucket(monkeypatch) as server:
+        pool = make_pool(3, "--store", server.location)
+        runs = [open_run(pool.file, run=name) for name in ("epochs", "head", "steps")]
+        for run in runs:
+            save(run, 0)
+        wait_until(lambda: len(keys_with(server.objects, "/manifests/")) == len(runs))
+        wait_until(lambda: not any(key.endswith(".witness") for key in list(server.objects)), 10)

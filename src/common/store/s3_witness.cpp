@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/format/layout.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/s3_listing.hpp"
 #include "common/store/store_root.hpp"
@@ -20,19 +21,25 @@ bool has_part(std::string_view key, std::string_view part) {
   return key.find(part) != std::string_view::npos;
 }
 
-bool is_of_a_ledger(std::string_view key) {
-  return key.starts_with(".ledgers/") || has_part(key, "/ledgers/") || has_part(key, "/epochs/");
+// The folder of a run that has the key, such as "steps". It goes by position, since a run may have any name.
+std::string_view kind_of(std::string_view key) {
+  if (key.starts_with(".removed/")) key.remove_prefix(std::min(key.size(), key.find('/', 9) + 1));
+  const std::vector<std::string_view> parts = split(key, '/');
+  if (key.starts_with('.') || parts.size() < 3) return "";
+  return parts.size() > 3 && layout::uid_in(parts[2]) ? parts[3] : parts[2];
 }
 
-bool is_of_a_name(std::string_view key) {
-  return !has_part(key, "/.ballots-") && (key.ends_with("/declaration") || has_part(key, "/head/"));
+bool is_of_a_ledger(std::string_view key) {
+  return key.starts_with(".ledgers/") || kind_of(key) == "ledgers" || kind_of(key) == "epochs";
 }
+
+bool is_of_a_name(std::string_view key) { return kind_of(key) == "declaration" || kind_of(key) == "head"; }
 
 // Files on the strength of which a record or a vote may go.
 bool needs_a_witness(std::string_view key) {
   if (has_part(key, "/.ballots-") || key.ends_with(".declaration")) return false;
-  return is_of_a_ledger(key) || has_part(key, "/steps/") || has_part(key, "/manifests/") ||
-         has_part(key, "/attributes/");
+  const std::string_view kind = kind_of(key);
+  return is_of_a_ledger(key) || kind == "steps" || kind == "manifests" || kind == "attributes";
 }
 
 std::string own_witness_of(const std::string& key) {
@@ -59,7 +66,7 @@ tl::unexpected<Error> not_on_the_volume() {
 // A step's files share one witness, which goes when the step is tidied, so that a pack costs no more requests
 // than a look at the marker would. Other folders grow without limit, and are listed only by a file's name.
 Witness::Check::Check(Witness* owner, std::string key) : owner_(owner), key_(std::move(key)) {
-  if (owner_ == nullptr || folder_of(folder_of(key_)).ends_with("/steps")) return;
+  if (owner_ == nullptr || kind_of(key_) == "steps") return;
   own_ = own_witness_of(key_);
   making_ = std::async(kOnAThreadIfAny, [owner, witness = own_] { return owner->make(witness); });
 }
@@ -158,7 +165,7 @@ Result<> Witness::note_read(const std::string& key, const S3Response& response) 
     const bool has_id = (key == kStoreMarker || key == kLateStoreId) && response.status == 200;
     if (has_id && !response.body.empty() && (marker_.id.empty() || marker_.id == response.body.text()))
       marker_ = {key, std::string(response.body.text()), etag};
-    if (has_part(key, "/manifests/")) {
+    if (kind_of(key) == "manifests") {
       if (manifests_read_.size() == kMostRemembered) manifests_read_.pop_front();
       manifests_read_.push_back({key, etag, Clock::now()});
     }
