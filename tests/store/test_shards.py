@@ -216,3 +216,36 @@ def test_a_silent_first_shard_holds_up_no_command(make_pool, monkeypatch, tmp_pa
             assert json.loads(pool.run("ls", "--json", timeout=60).stdout)[0]["steps"] == [0, 1, 2]
         finally:
             ended.set()
+
+
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_a_run_goes_on_after_a_restart_without_a_shard(make_pool, store, tmp_path, is_forgotten):
+    pool = make_pool(3, "--store", store, "--catalog", tmp_path / "catalog")
+    with tidepool.connect(pool.file) as client:
+        write(client.open("jet", "0", writer=0, writers=1), range(3))
+    wait_until(lambda: len(list(tmp_path.glob("catalog/jet/0/*/manifests/*.ok"))) == 3, 60, "three steps")
+    pool.kill()
+    lost = next(id_ for id_, name in enumerate("abc") if 2 in steps_on(tmp_path / name))
+    shutil.rmtree(tmp_path / "abc"[lost])
+    if is_forgotten:
+        pool.run("shards", "forget", lost)
+    pool.up(4)
+    with tidepool.connect(pool.file) as client:
+        sim = client.open("jet", "0", writer=0, writers=1)
+        write(sim, range(3, 9))
+        sim.finish(8, 60)
+    run = tidepool.results(store)["jet"]
+    assert run.steps() == list(range(9))
+    assert [run[number]["u"][0] for number in range(3, 9)] == list(range(3, 9))
+
+
+def test_take_over_mends_a_shards_id_and_passes_over_a_bare_mount_point(make_pool, store, tmp_path):
+    pool = make_pool(3, "--store", store)
+    pool.down()
+    (tmp_path / "b/.tidepool-store").unlink()
+    shutil.rmtree(tmp_path / "c")
+    (tmp_path / "c").mkdir()
+    pool.run("take-over")
+    shards = json.loads(pool.run("shards", "--json").stdout)["shards"]
+    assert [shard["error"] is None for shard in shards] == [True, True, False]
+    assert not list((tmp_path / "c").iterdir())

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/store/ballast.hpp"
+#include "common/store/identity.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/open_shards.hpp"
 #include "common/store/posix_access.hpp"
@@ -103,7 +104,8 @@ Result<uint64_t> remove_originals(ShardSet& set, const ShardView& view) {
       if (!copy) return fail(copy.error());
       return *copy && *copy == *original ? shard.remove(key).map([&] { ++moved; }) : Result<>();
     };
-    done = set.is_sealed(view, id).and_then([&](bool is_sealed) {
+    done = set.is_sealed(view, id).and_then([&](bool is_sealed) -> Result<> {
+      if (const Result<std::string> its_id = settle_store_id(shard); !its_id) return fail(its_id.error());
       return (id == 0 ? Result<>() : for_each_small_file(shard, "", remove_if_copied)).and_then([&] {
         return is_sealed ? Result<>() : put_shard_marker(shard, view.marker_of(id));
       });

@@ -51,9 +51,7 @@ bool is_whole_bucket(const std::string& location) {
 }  // namespace
 
 Result<> mark_store(Store& store) {
-  for (Store* part : store.parts()) {
-    if (const Result<std::string> id = settle_store_id(*part); !id) return fail(id.error());
-  }
+  if (const Result<std::string> id = settle_store_id(*store.parts().front()); !id) return fail(id.error());
   // A first write fixes the list of shards. It must not be left to a whole pool's helpers to agree on.
   if (store.parts().size() > 1) {
     if (const Result<bool> fixed = store.create(kStoreMarker, {}); !fixed) return fail(fixed.error());

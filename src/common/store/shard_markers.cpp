@@ -2,6 +2,7 @@
 
 #include "common/format/envelope.hpp"
 #include "common/store/exclusive.hpp"
+#include "common/store/identity.hpp"
 
 namespace tp {
 namespace {
@@ -27,6 +28,7 @@ Result<> put_shard_marker(Store& shard, const ShardMarker& marker, const char* k
 
 Result<ShardMarker> claim_shard(Store& shard, const ShardMarker& marker) {
   if (const Result<> exclusive = check_exclusive_create(shard); !exclusive) return fail(exclusive.error());
+  if (const Result<std::string> id = settle_store_id(shard); !id) return fail(id.error());
   const Result<bool> created = shard.create(kShardMarker, {wrap(FileKind::kShardMarker, marker)});
   if (!created) return fail(created.error());
   if (*created) return marker;
@@ -48,6 +50,15 @@ Result<> check_shard_marker(const std::string& location, const ShardMarker& foun
                 location);
   }
   return {};
+}
+
+void restore_shards_ids(Store& store) {
+  const std::vector<Store*> parts = store.parts();
+  std::ignore = store.overlap(parts.size() - 1, [&](size_t at) {
+    Store& shard = *parts[at + 1];
+    if (read_shard_marker(shard).value_or(std::nullopt)) std::ignore = settle_store_id(shard);
+    return Result<>();
+  });
 }
 
 Result<bool> has_visible_files(Store& store) {

@@ -25,12 +25,16 @@ struct ShardMarker {
 
 Result<std::optional<ShardMarker>> read_shard_marker(Store& shard, const char* key = kShardMarker);
 Result<> put_shard_marker(Store& shard, const ShardMarker& marker, const char* key = kShardMarker);
-// Creates it, if the shard does that exclusively. Returns the marker that is there afterwards, which may be
-// another.
+// Creates it and the shard's id, if the shard does that exclusively. Returns the marker that is there
+// afterwards, which may be another.
 Result<ShardMarker> claim_shard(Store& shard, const ShardMarker& marker);
 // kInvalid unless they are of one store and one id.
 Result<> check_shard_marker(const std::string& location, const ShardMarker& found,
                             const ShardMarker& expected);
+
+// Gives a new id to each shard that has lost its own, but shows by its marker that it is no bare mount point.
+// One that is away is passed over. The store must have been opened as one that may be new.
+void restore_shards_ids(Store& store);
 
 // Whether it has anything but hidden files.
 Result<bool> has_visible_files(Store& store);

@@ -8,6 +8,7 @@
 #include "common/store/marker.hpp"
 #include "common/store/open.hpp"
 #include "common/store/results.hpp"
+#include "common/store/shard_markers.hpp"
 #include "common/store/store_root.hpp"
 #include "helper/setup/allegiance.hpp"
 #include "helper/setup/earlier_holdings.hpp"
@@ -236,6 +237,7 @@ Result<> check_marker_is_not_lost(Store& store) {
 Result<bool> put_marker_back(const PoolFile& pool, bool replaces) {
   const Result<std::unique_ptr<Store>> store = open_store(pool.store, StoreAge::kMayBeNew);
   if (!store) return fail(store.error());
+  restore_shards_ids(**store);
   const Result<std::string> identity = recall_identity(**store, id_of(pool));
   if (!identity) return fail(identity.error());
   return put_id(**store, *identity, replaces);

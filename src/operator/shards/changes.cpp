@@ -1,7 +1,6 @@
 #include "operator/shards/changes.hpp"
 
 #include "common/store/ballast.hpp"
-#include "common/store/identity.hpp"
 #include "common/store/open_shards.hpp"
 #include "operator/shards/evacuation.hpp"
 
@@ -132,13 +131,11 @@ Result<ShardId> add(const std::string& store, const std::string& location) {
     const Result<bool> is_in_use = has_visible_files(**shard);
     if (!is_in_use) return is_in_use;
     if (*is_in_use) return fail(Code::kInvalid, "{} already has files, so it cannot become a shard", *place);
-    return mark_as_next(**shard, *place, table)
-        .and_then([&] { return settle_store_id(**shard); })
-        .map([&](const auto& /*its_id*/) {
-          std::ignore = restore_control_ballast(**shard);
-          table.shards.push_back({*place});
-          return true;
-        });
+    return mark_as_next(**shard, *place, table).map([&] {
+      std::ignore = restore_control_ballast(**shard);
+      table.shards.push_back({*place});
+      return true;
+    });
   };
   return change_table(**set, append).map([&] { return id; });
 }
