@@ -1,0 +1,1 @@
+tidepool_test(expression tp_expression)
