@@ -22,6 +22,7 @@ USERS = {
     "src/operator/dashboard": "",
     "src/helper/disk": "faults",
     "src/helper/etcd": "cli faults/test_services.py",
+    "src/common/expression": "format upkeep",
     "src/results/export": RESULTS,
     "src/helper/core": f"{POOL} helper writer dashboard",
     "src/helper/hold": POOL,

@@ -52,10 +52,15 @@ tidepool::Simulation open_own_run(const tidepool::Pool& pool, const Settings& se
   const std::string name = settings.simulation(opening.path);
   const tidepool::Attributes mode{{kModeAttribute, tidepool::Attribute(std::string("Write"))}};
   const std::vector<tidepool_attribute> attributes = tidepool::detail::c_attributes(mode);
+  std::vector<tidepool::detail::FieldLists> lists(settings.derived.size());
+  std::vector<tidepool_field> derived(lists.size());
+  std::ranges::transform(settings.derived, lists, derived.begin(), tidepool::detail::c_derived);
   const tidepool_declaration declaration{.struct_size = sizeof(tidepool_declaration),
                                          .name = name.c_str(),
                                          .run = settings.run ? settings.run->c_str() : nullptr,
                                          .step_stride = 1,
+                                         .fields = derived.data(),
+                                         .field_count = derived.size(),
                                          .attributes = attributes.data(),
                                          .attribute_count = appends ? 0 : attributes.size(),
                                          .writer = opening.rank,

@@ -54,6 +54,56 @@ std::string lasting_path(const std::string& given) {
   return found.try_emplace(given, given).first->second;
 }
 
+// NAME, if the key is "PREFIX.NAME".
+std::optional<std::string> name_after(const std::string& key, const char* prefix) {
+  const size_t dot = key.find('.');
+  return dot != std::string::npos && same_word(key.substr(0, dot), prefix)
+             ? std::optional(key.substr(dot + 1))
+             : std::nullopt;
+}
+
+void set_options(const std::string& key, const std::string& text, tidepool::Derived& field) {
+  std::istringstream entries(text);
+  for (std::string entry; entries >> entry;) {
+    const size_t colon = std::min(entry.find(':'), entry.size());
+    const std::string value = entry.substr(std::min(colon + 1, entry.size()));
+    const size_t option = choice_in(key, entry.substr(0, colon),
+                                    {"mean_over", "variance_over", "min_over", "max_over", "store",
+                                     "pictures", "drop_snapshots", "features_above", "units", "plugin"});
+    const std::array windows{&field.mean_over, &field.variance_over, &field.min_over, &field.max_over};
+    const std::array flags{&field.store, &field.pictures, &field.drop_snapshots};
+    if (option < windows.size()) {
+      *windows[option] = number_in<int64_t>(key, value, 1);
+    } else if (option < windows.size() + flags.size()) {
+      *flags[option - windows.size()] = truth_in(key, value);
+    }
+    if (same_word(entry.substr(0, colon), "features_above"))
+      field.features_above = number_in(key, value, std::numeric_limits<double>::lowest());
+    if (same_word(entry.substr(0, colon), "units")) field.units = value;
+    if (same_word(entry.substr(0, colon), "plugin")) field.plugins.push_back(value);
+  }
+}
+
+std::vector<tidepool::Derived> derived_in(const std::map<std::string, std::string>& parameters,
+                                          const Settings& settings) {
+  std::vector<tidepool::Derived> all;
+  for (const auto& [key, text] : parameters) {
+    const std::optional<std::string> name = name_after(key, "Derive");
+    if (!name) continue;
+    tidepool::Field bound;
+    settings.set_bound(*name, bound);
+    all.push_back({*name, text, bound.abs_error, bound.rel_error, bound.pointwise_error, settings.codec});
+  }
+  for (const auto& [key, text] : parameters) {
+    const std::optional<std::string> name = name_after(key, "DeriveOptions");
+    if (!name) continue;
+    const auto field = std::ranges::find(all, *name, &tidepool::Derived::name);
+    if (field == all.end()) refuse("parameter {} needs a parameter Derive with that name", quoted_text(key));
+    set_options(key, text, *field);
+  }
+  return all;
+}
+
 }  // namespace
 
 Settings::Settings(const std::map<std::string, std::string>& parameters) {
@@ -86,6 +136,7 @@ Settings::Settings(const std::map<std::string, std::string>& parameters) {
     if (same_word(key, "RelError")) add_bounds(key, text, &tidepool::Field::rel_error);
     if (same_word(key, "PointwiseError")) add_bounds(key, text, &tidepool::Field::pointwise_error);
   }
+  derived = derived_in(parameters, *this);
   if (pool.empty()) refuse("the engine needs the parameter Pool, with the path of a pool file");
   pool = lasting_path(pool);
 }

@@ -35,6 +35,7 @@ struct Settings {
   double open_timeout_s = 0;
   tidepool_codec codec = TIDEPOOL_CODEC_FAST;
   std::vector<Bound> bounds;
+  std::vector<tidepool::Derived> derived;
 };
 
 }  // namespace tp::adios

@@ -17,7 +17,7 @@ module tidepool
   use tidepool_steps
   implicit none
   private
-  public :: tidepool_field, tidepool_attribute, tidepool_step, tidepool_rows, tidepool_last_error
+  public :: tidepool_field, tidepool_derived, tidepool_attribute, tidepool_step, tidepool_rows, tidepool_last_error
   public :: TIDEPOOL_FLOAT32, TIDEPOOL_FLOAT64, TIDEPOOL_INT8, TIDEPOOL_INT16, TIDEPOOL_INT32, TIDEPOOL_INT64
   public :: TIDEPOOL_BOOL, TIDEPOOL_COMPLEX64, TIDEPOOL_COMPLEX128
 
@@ -103,9 +103,9 @@ contains
     end select
   end function
 
-  ! For whole steps. `writer` counts from 0, as MPI ranks do.
-  integer function pool_open_steps(pool, sim, name, writer, writers, run, attributes, expire_after, keep_last) &
-      result(status)
+  ! For whole steps. `writer` counts from 0, as MPI ranks do. `derive` has what tidepool_derived() gives.
+  integer function pool_open_steps(pool, sim, name, writer, writers, run, attributes, expire_after, keep_last, &
+      derive) result(status)
     class(tidepool_pool), intent(in) :: pool
     type(tidepool_sim), intent(out) :: sim
     character(*), intent(in) :: name
@@ -113,8 +113,11 @@ contains
     character(*), intent(in), optional :: run
     type(tidepool_attribute), intent(in), optional :: attributes(:)
     integer, intent(in), optional :: expire_after, keep_last
-    type(tidepool_field) :: none(0)
-    status = open_run(pool, sim, name, none, run, attributes=attributes, seat=[writer, writers], &
+    type(tidepool_field), intent(in), optional :: derive(:)
+    type(tidepool_field), allocatable :: fields(:)
+    allocate (fields(0))
+    if (present(derive)) fields = derive
+    status = open_run(pool, sim, name, fields, run, attributes=attributes, seat=[writer, writers], &
       expire_after=expire_after, keep_last=keep_last)
   end function
 

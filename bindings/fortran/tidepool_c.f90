@@ -43,6 +43,8 @@ module tidepool_c
     type(c_ptr) :: more_axes(2) = c_null_ptr
     integer(c_int32_t) :: as_float32 = 0, nodal = 0, periodic = 0, drop_snapshots = 0
     integer(c_int64_t) :: mean_over = 0, variance_over = 0, min_over = 0, max_over = 0
+    type(c_ptr) :: expression = c_null_ptr
+    integer(c_int64_t) :: analyses_only = 0
   end type
 
   type, bind(c) :: c_declaration

@@ -6,7 +6,9 @@ module tidepool_fields
   use tidepool_blocks
   implicit none
   private
-  public :: tidepool_field, describe_field, field_name
+  public :: tidepool_field, tidepool_derived, describe_field, field_name
+
+  integer, parameter :: expression_length = 1023  ! Above the library's limit.
 
   ! It has no allocatable components: gfortran 12 mishandles array sections in their constructors.
   type :: tidepool_field
@@ -14,7 +16,8 @@ module tidepool_fields
     type(c_field) :: numbers
     character(text_length) :: name = "", units = "", plugins = "", axes = "", problem = ""
     real(c_double) :: fill_value = 0, features_above = 0
-    logical :: has_fill_value = .false., has_features = .false.
+    logical :: has_fill_value = .false., has_features = .false., is_derived = .false.
+    character(expression_length) :: expression = ""
   end type
 
   type :: word_list
@@ -27,6 +30,7 @@ module tidepool_fields
   type, public :: field_referents
     private
     character(text_length + 1, kind=c_char) :: name, units
+    character(expression_length + 1, kind=c_char) :: expression
     type(word_list) :: plugins, axes
   end type
 
@@ -42,6 +46,28 @@ contains
   ! Sizes and real numbers may have 32 or 64 bits.
   ! `plugins` and `axes` hold names, separated by blanks. Mistakes are reported when the field is opened.
   include "tidepool_field.inc"
+
+  ! A field that the pool computes from each step. With none of the three errors, it is lossless.
+  type(tidepool_field) function tidepool_derived(name, expression, abs_error, rel_error, pointwise_error, codec, &
+      units, features_above, pictures, plugins, mean_over, variance_over, min_over, max_over, drop_snapshots, &
+      store) result(field)
+    character(*), intent(in) :: name, expression
+    class(*), intent(in), optional :: abs_error, rel_error, pointwise_error, features_above
+    integer, intent(in), optional :: codec, mean_over, variance_over, min_over, max_over
+    character(*), intent(in), optional :: units, plugins
+    logical, intent(in), optional :: pictures, drop_snapshots, store
+    integer(int32) :: one(1)
+    one = 1
+    field = tidepool_field(name, one, abs_error=abs_error, rel_error=rel_error, pointwise_error=pointwise_error, &
+      codec=codec, units=units, features_above=features_above, pictures=pictures, plugins=plugins, &
+      mean_over=mean_over, variance_over=variance_over, min_over=min_over, max_over=max_over, &
+      drop_snapshots=drop_snapshots)
+    field%numbers%dimensions = 0
+    field%is_derived = .true.
+    field%expression = expression
+    if (len_trim(expression) > expression_length) field%problem = "its expression is too long"
+    if (present(store)) field%numbers%analyses_only = merge(0, 1, store)
+  end function
 
   subroutine set_shape(given, numbers, problem)
     type(located), intent(in) :: given
@@ -156,6 +182,10 @@ contains
       described%more_axes = names(4:)
     else if (referents%axes%count > 0) then
       status = c_refuse(to_c("field '"//trim(field%name)//"': axes needs one name for each of 1 to 5 axes"))
+    end if
+    if (field%is_derived) then
+      referents%expression = to_c(field%expression)
+      described%expression = c_loc(referents%expression)
     end if
     if (field%has_fill_value) described%fill_value = c_loc(field%fill_value)
     if (field%has_features) described%features_above = c_loc(field%features_above)

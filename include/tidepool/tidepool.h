@@ -168,6 +168,13 @@ typedef struct tidepool_field {
   int64_t variance_over;
   int64_t min_over;
   int64_t max_over;
+
+  /* With an expression, such as "qcriterion(u, v, w)", the field is not sent: the pool derives it from each
+   * step, as the simulation NAME.derived. A run of whole steps declares such fields too. It may have a bound
+   * (else it is lossless), a codec, units, attributes, analyses and windows, and gets all else from the
+   * fields that it names. See docs/derived-fields.md. */
+  const char* expression;
+  int64_t analyses_only; /* Whether a derived field's values are thrown away. */
 } tidepool_field;
 
 /* Every rank of a run gives the same one, but for `writer`. */

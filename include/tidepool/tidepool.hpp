@@ -79,9 +79,11 @@ class Pool {
   }
 
   [[nodiscard]] Simulation open(const Declaration& given) const {
-    std::vector<detail::FieldLists> lists(given.fields.size());
+    std::vector<detail::FieldLists> lists(given.fields.size() + given.derive.size());
     std::vector<tidepool_field> fields(given.fields.size());
     std::ranges::transform(given.fields, lists, fields.begin(), detail::c_field);
+    for (const Derived& derived : given.derive)
+      fields.push_back(detail::c_derived(derived, lists[fields.size()]));
     const std::vector<tidepool_attribute> attributes = detail::c_attributes(given.attributes);
     const tidepool_declaration declaration{sizeof(tidepool_declaration),
                                            given.name.c_str(),

@@ -240,6 +240,27 @@ struct Field {
   bool drop_snapshots = false;
 };
 
+// A field that the pool computes from each step, as the simulation NAME.derived. See tidepool_field.
+struct Derived {
+  std::string name;
+  std::string expression;
+  double abs_error = 0;  // With none of the three, it is lossless.
+  double rel_error = 0;
+  double pointwise_error = 0;
+  tidepool_codec codec = TIDEPOOL_CODEC_FAST;
+  std::string units{};
+  std::optional<double> features_above{};
+  bool pictures = false;
+  std::vector<std::string> plugins{};
+  Attributes attributes{};
+  int64_t mean_over = 0;
+  int64_t variance_over = 0;
+  int64_t min_over = 0;
+  int64_t max_over = 0;
+  bool drop_snapshots = false;
+  bool store = true;  // Else only its analyses are kept.
+};
+
 struct Declaration {
   std::string name;
   std::optional<std::string> run{};
@@ -251,6 +272,7 @@ struct Declaration {
   int64_t writers = 0;
   double expire_after = 0;  // Seconds.
   int64_t keep_last = 0;
+  std::vector<Derived> derive{};
 };
 
 // The solver's own names for a step.
@@ -299,14 +321,43 @@ inline std::vector<tidepool_attribute> c_attributes(const Attributes& given) {
 struct FieldLists {
   std::vector<const char*> plugins;
   std::vector<tidepool_attribute> attributes;
+
+  void fill(const auto& given) {
+    attributes = c_attributes(given.attributes);
+    for (const std::string& plugin : given.plugins) plugins.push_back(plugin.c_str());
+    plugins.push_back(nullptr);
+  }
 };
 
-// The result points into both arguments.
+// The result points into both arguments, here and below.
+inline tidepool_field c_derived(const Derived& given, FieldLists& lists) {
+  lists.fill(given);
+  tidepool_field field{};
+  field.struct_size = sizeof field;
+  field.name = given.name.c_str();
+  field.abs_error = given.abs_error;
+  field.rel_error = given.rel_error;
+  field.pointwise_error = given.pointwise_error;
+  field.codec = given.codec;
+  field.pictures = given.pictures ? 1 : 0;
+  field.units = given.units.c_str();
+  field.features_above = address_of(given.features_above);
+  field.plugins = lists.plugins.data();
+  field.attributes = lists.attributes.data();
+  field.attribute_count = lists.attributes.size();
+  field.drop_snapshots = given.drop_snapshots ? 1 : 0;
+  field.mean_over = given.mean_over;
+  field.variance_over = given.variance_over;
+  field.min_over = given.min_over;
+  field.max_over = given.max_over;
+  field.expression = given.expression.c_str();
+  field.analyses_only = given.store ? 0 : 1;
+  return field;
+}
+
 inline tidepool_field c_field(const Field& given, FieldLists& lists) {
-  auto& [plugins, attributes] = lists;
-  attributes = c_attributes(given.attributes);
-  for (const std::string& plugin : given.plugins) plugins.push_back(plugin.c_str());
-  plugins.push_back(nullptr);
+  lists.fill(given);
+  const auto& [plugins, attributes] = lists;
   return {.struct_size = sizeof(tidepool_field),
           .name = given.name.c_str(),
           .dtype = given.dtype,
@@ -343,7 +394,9 @@ inline tidepool_field c_field(const Field& given, FieldLists& lists) {
           .mean_over = given.mean_over,
           .variance_over = given.variance_over,
           .min_over = given.min_over,
-          .max_over = given.max_over};
+          .max_over = given.max_over,
+          .expression = nullptr,
+          .analyses_only = 0};
 }
 
 }  // namespace detail

@@ -39,6 +39,9 @@ int main(int count, char** arguments) {
   rich.fields.back().axis_names = {"", "lat", "lon"};
   rich.fields.push_back({.name = "lon", .dimensions = 1, .shape = {1, 1, 6}, .is_static = true});
   write("declaration", serialize(rich));
+  rich.derived = {{"ddx(lon)**2", {.name = "slope", .dimensions = 1, .shape = {1, 1, 1}}}};
+  write("declaration", serialize(rich));
+  write("expression", "where(u[1] > 0 & not `a b` <= 1e-3, qcriterion(u[0], v, w), -ddz(v % 2)**2)");
   migrate::OldPart part{.run = {"jet", "7"}, .config = ConfigId{1}, .base = 5, .window = 9};
   part.votes = {{.slot = 1, .ballot = {1}}};
   migrate::OldEntry entry{.ledger = {part.config, 1, {{"a"}, {"b"}}}};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/store/keys.hpp"
+#include "helper/upkeep/derived_analyses.hpp"
 #include "helper/upkeep/share.hpp"
 #include "helper/upkeep/visit.hpp"
 #include "reader/run_writer.hpp"
@@ -72,8 +73,13 @@ inline std::string visit_while_it_moves(Store& store, const RunId& run, const Ti
   while (report.has_moved && !report.is_over) {
     Visit visit(store, note_name(run), run);
     visit.begin();
-    while (const WindowPlan* plan = visit.next_window())
-      visit.publish(plan->shares.empty() ? WindowResult() : compute_share(store, share_of(*plan, 0)), now);
+    while (const WindowPlan* plan = visit.next_window()) {
+      Result<WindowResult> result =
+          plan->share_count() == 0 ? WindowResult() : compute_share(store, share_of(*plan, 0));
+      if (const Result<> analysed = result ? analyse_alone(store, *plan, *result) : Result<>(); !analysed)
+        result = fail(analysed.error());
+      visit.publish(std::move(result), now);
+    }
     report = visit.end(now);
     problems += report.problem;
   }

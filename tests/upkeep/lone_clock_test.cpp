@@ -8,7 +8,7 @@ namespace {
 constexpr int64_t kHourMs = 3'600'000;
 constexpr int64_t kYearMs = kHourMs * 24 * 365;
 
-class LoneClockTest : public testing::Test {
+class LoneClockTest : public ::testing::Test {
  protected:
   LoneClockTest() { look(); }
 

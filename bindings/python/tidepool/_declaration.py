@@ -83,6 +83,36 @@ class Field:
     drop_snapshots: bool = False
 
 
+@dataclasses.dataclass(frozen=True)
+class Derived:
+    """A field that the pool computes from each step, and publishes as the simulation NAME.derived.
+
+    expression  over the run's fields and scalars, such as "0.5 * (u**2 + v**2)" or "qcriterion(u, v, w)"
+    store       with False, only its analyses are kept
+
+    The other options are those of Field. With none of the three errors, it is lossless.
+    """
+
+    expression: str
+    _: dataclasses.KW_ONLY
+    abs_error: Optional[float] = None
+    rel_error: Optional[float] = None
+    pointwise_error: Optional[float] = None
+    lossless: bool = False
+    codec: str = "fast"
+    units: str = ""
+    features_above: Optional[float] = None
+    pictures: bool = False
+    plugins: Sequence[str] = ()
+    attributes: Optional[Mapping[str, Any]] = dataclasses.field(default=None, hash=False)
+    mean_over: Optional[int] = None
+    variance_over: Optional[int] = None
+    min_over: Optional[int] = None
+    max_over: Optional[int] = None
+    drop_snapshots: bool = False
+    store: bool = True
+
+
 def integer(what: str, value: int, lowest: int = -2**63) -> int:
     """`value` for an int64_t. ctypes would wrap a larger one around, and C takes some zeros for defaults."""
     if not hasattr(value, "__index__") or not lowest <= operator.index(value) < 2**63:
@@ -190,23 +220,40 @@ def c_field(name: str, field: Field, least_axes: int = 1) -> abi.Field:
         **c_attributes(field.attributes), **_bound(field))
 
 
+def _c_derived(name: str, derived: Derived) -> abi.Field:
+    if not isinstance(derived, Derived) or not isinstance(derived.expression, str):
+        raise Invalid("it must be a tidepool.Derived, whose expression is a text")
+    options = dict(vars(derived))
+    expression, store = options.pop("expression"), options.pop("store")
+    if store not in (False, True):
+        raise Invalid(f"store is {store!r}, but must be True or False")
+    field = c_field(name, Field((), "float32", 1, **options), least_axes=0)
+    field.expression, field.analyses_only = c_string(expression), not store
+    return field
+
+
 def c_declaration(name: str, run: Optional[str], first_step: int, step_stride: int,
                   fields: Mapping[str, Field], attributes: Optional[Mapping[str, Any]],
-                  writer: Optional[int], writers: Optional[int]) -> abi.Declaration:
+                  writer: Optional[int], writers: Optional[int],
+                  derive: Mapping[str, Derived]) -> abi.Declaration:
     if (writer is None) != (writers is None):
         raise Invalid("give both of writer and writers, or neither")
     if writers is not None and integer("writers", writers) == 0:  # To C that means a declared run.
         raise Invalid("writers is 0, but must be from 1 to 65536")
-    converted = (abi.Field * len(fields))()
-    for index, (field_name, field) in enumerate(fields.items()):
+    converted = (abi.Field * (len(fields) + len(derive)))()
+    given: list[tuple[str, Any]] = [*fields.items(), *derive.items()]
+    for index, (field_name, field) in enumerate(given):
         try:
-            converted[index] = c_field(field_name, field)
+            is_sent = index < len(fields)
+            if is_sent and isinstance(field, Derived):
+                raise Invalid("give a Derived in `derive`")
+            converted[index] = c_field(field_name, field) if is_sent else _c_derived(field_name, field)
         except (Invalid, TypeError) as error:
             raise Invalid(f'field "{field_name}": {error}') from None
     return abi.Declaration(
         struct_size=ctypes.sizeof(abi.Declaration), name=c_string(name),
         run=None if run is None else c_string(str(run)), first_step=integer("first_step", first_step),
-        step_stride=integer("step_stride", step_stride, 1), fields=converted, field_count=len(fields),
+        step_stride=integer("step_stride", step_stride, 1), fields=converted, field_count=len(converted),
         writer=integer("writer", writer or 0),
         writers=0 if writers is None else integer("writers", writers),
         **c_attributes(attributes))

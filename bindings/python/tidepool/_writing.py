@@ -13,7 +13,7 @@ import numpy as np
 
 from . import _writing_abi as abi
 from ._arrays import address_of, as_array, as_cells
-from ._declaration import DTYPES, MAX_AXES, Field, c_declaration, c_expiry, choice, integer
+from ._declaration import DTYPES, MAX_AXES, Derived, Field, c_declaration, c_expiry, choice, integer
 from ._ending import Handle, close_or_report, is_success, watch_over
 from ._library import Outcome, Status, c_string, check, in_slices, outcome_of, slices
 from ._steps import FieldCache, StepWriter
@@ -159,11 +159,13 @@ class Pool:
              fields: Optional[Mapping[str, Field]] = None, attributes: Optional[Mapping[str, Any]] = None,
              writer: Optional[int] = None, writers: Optional[int] = None,
              expire_after: float | datetime.timedelta | None = None,
-             keep_last: Optional[int] = None) -> Simulation:
+             keep_last: Optional[int] = None, derive: Optional[Mapping[str, Derived]] = None) -> Simulation:
         """Declares a run, or joins it. Every rank gives the same arguments, or Conflict shows the difference.
 
         For whole steps, give the number of `writers`, and which `writer` this is, from 0. For blocks, give
         the `fields`, `first_step` and `step_stride`.
+
+        `derive` has fields that the pool computes from each step, and publishes as NAME.derived.
 
         With `expire_after`, in seconds, or `keep_last`, the pool deletes each step that was published so long
         ago and is not among the run's last so many.
@@ -172,7 +174,8 @@ class Pool:
         process that no launcher started gets a run of its own, unless it is under `tidepool run`.
         """
         fields = fields or {}
-        declaration = c_declaration(name, run, first_step, step_stride, fields, attributes, writer, writers)
+        declaration = c_declaration(name, run, first_step, step_stride, fields, attributes, writer, writers,
+                                    derive or {})
         declaration.expire_after, declaration.keep_last = c_expiry(expire_after, keep_last)
         opened: concurrent.futures.Future[Simulation] = concurrent.futures.Future()
 

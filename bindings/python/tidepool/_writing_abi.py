@@ -34,7 +34,8 @@ class Field(Structure):
                 ("attributes", POINTER(Attribute)), ("attribute_count", c_size_t),
                 ("more_shape", c_int64 * 2), ("more_origin", c_double * 2), ("more_spacing", c_double * 2),
                 ("more_axes", c_char_p * 2), ("as_float32", c_int32), ("nodal", c_int32),
-                ("periodic", c_int32), ("drop_snapshots", c_int32), *((name, c_int64) for name in WINDOWS)]
+                ("periodic", c_int32), ("drop_snapshots", c_int32), *((name, c_int64) for name in WINDOWS),
+                ("expression", c_char_p), ("analyses_only", c_int64)]
 
 
 class Declaration(Structure):

@@ -158,6 +158,7 @@ double Declaration::step_bytes() const {
 size_t Declaration::attribute_bytes() const {
   size_t bytes = size_in_bytes(attributes);
   for (const FieldSpec& field : fields) bytes += size_in_bytes(field.attributes);
+  for (const Derivation& one : derived) bytes += size_in_bytes(one.field.attributes);
   return bytes;
 }
 
@@ -165,6 +166,7 @@ Declaration Declaration::abridged() && {
   if (attribute_bytes() <= kShortAttributeBytes) return std::move(*this);
   std::string all = serialize(attributes);
   for (FieldSpec& field : fields) all += serialize(std::exchange(field.attributes, {}));
+  for (Derivation& one : derived) all += serialize(std::exchange(one.field.attributes, {}));
   const Digest digest = digest_of(bytes_of(all));
   attributes = {
       {"digest of all attributes", {.text = fmt::format("{:016x}{:016x}", digest.high, digest.low)}}};
@@ -185,6 +187,7 @@ Result<> Declaration::check_block(StepIndex index, Slot slot, const Box& box) co
 }
 
 uint16_t RunInfo::format_version() const {
+  if (!declaration.derived.empty()) return 6;  // A pool that ignored them would let their steps expire.
   if (declaration.id.uid.has_own_folder()) return 5;
   if (is_nested(declaration.id.uid)) return 4;
   if (declaration.writers > 0 || declaration.attribute_bytes() > kShortAttributeBytes ||

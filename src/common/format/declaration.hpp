@@ -83,17 +83,18 @@ struct FieldSpec {
   std::array<bool, 3> periodic{};  // The grid's axes around which features wrap.
   OverTime over_time;
   bool recount = false;  // Only between helpers: the field's statistics are to be taken again from its cells.
+  bool unstored = false;  // A derived field of which only the analyses are kept. It has no boxes.
   bool operator==(const FieldSpec&) const = default;  // False if either has a fill value of NaN.
 
   static auto members(auto& f) {
     return std::tie(f.name, f.dimensions, f.shape, f.dtype, f.blocks, f.every, f.bound, f.error, f.codec,
                     f.fill_value, f.holes, f.units, f.origin, f.spacing, f.features_above, f.pictures,
                     f.plugins, f.is_static, f.axis_names, f.stretched, f.attributes, f.outer, f.narrowed,
-                    f.nodal, f.periodic, f.over_time, f.recount);
+                    f.nodal, f.periodic, f.over_time, f.recount, f.unstored);
   }
   void msgpack_pack(auto& packer) const {
     const bool is_plain = periodic == decltype(periodic){} && over_time == OverTime{};
-    pack_members(packer, members(*this), recount ? 0 : is_plain ? 3 : 1);
+    pack_members(packer, members(*this), unstored ? 0 : recount ? 1 : is_plain ? 4 : 2);
   }
   void msgpack_unpack(const msgpack::object& object);
 
@@ -122,6 +123,13 @@ struct FieldBlock {
   uint32_t block = 0;
 };
 
+// A field that the pool computes from each published step: see common/format/derived.hpp.
+struct Derivation {
+  std::string expression;
+  FieldSpec field;  // Its name and options. It has one cell, and gets its grid and type from its operands.
+  MSGPACK_DEFINE(expression, field)
+};
+
 struct Declaration {
   RunId id;
   int64_t first_step = 0;
@@ -131,11 +139,15 @@ struct Declaration {
   // Unless 0, the run has no fields, and each of so many writers ends each step: see common/format/seats.hpp.
   uint32_t writers = 0;
   Expiry expiry;
+  std::vector<Derivation> derived;  // Sorted by name.
 
   static auto members(auto& d) {
-    return std::tie(d.id, d.first_step, d.step_stride, d.fields, d.attributes, d.writers, d.expiry);
+    return std::tie(d.id, d.first_step, d.step_stride, d.fields, d.attributes, d.writers, d.expiry,
+                    d.derived);
   }
-  void msgpack_pack(auto& packer) const { pack_members(packer, members(*this), expiry.is_set() ? 0 : 1); }
+  void msgpack_pack(auto& packer) const {
+    pack_members(packer, members(*this), !derived.empty() ? 0 : expiry.is_set() ? 1 : 2);
+  }
   void msgpack_unpack(const msgpack::object& object);
 
   // kInvalid, naming the cause, for a step, field or block that was not declared.

@@ -39,6 +39,7 @@ Properties properties_of(const FieldSpec& field) {
           {"min_over", fmt::to_string(field.over_time.windows[2])},
           {"max_over", fmt::to_string(field.over_time.windows[3])},
           {"drop_snapshots", fmt::to_string(field.over_time.drops_snapshots)},
+          {"store", fmt::to_string(!field.unstored)},
           {"blocks", fmt::to_string(field.blocks)},
           {"every", fmt::to_string(field.every)},
           {"static", fmt::to_string(field.is_static)},
@@ -56,10 +57,14 @@ Properties properties_of(const FieldSpec& field) {
 }
 
 Properties properties_of(const Declaration& declaration) {
+  std::vector<std::string> derived(declaration.derived.size());
+  std::ranges::transform(declaration.derived, derived.begin(),
+                         [](const Derivation& one) { return one.field.name + " = " + one.expression; });
   return {{"name", quoted_text(declaration.id.name)},
           {"run", quoted_text(declaration.id.run)},
           {"writers", declaration.writers > 0 ? fmt::to_string(declaration.writers) : "none"},
           {"expiry", to_string(declaration.expiry)},
+          {"derive", fmt::format("[{:?}]", fmt::join(derived, ", "))},
           {"first_step", fmt::to_string(declaration.first_step)},
           {"step_stride", fmt::to_string(declaration.step_stride)}};
 }
@@ -120,6 +125,11 @@ std::string describe_difference(const Declaration& existing, const Declaration& 
       compare(field, *other, differences);
     } else {
       differences.push_back(fmt::format("field '{}' is declared, but missing here", field.name));
+    }
+  }
+  for (const Derivation& one : existing.derived) {
+    for (const Derivation& other : offered.derived) {
+      if (one.field.name == other.field.name) compare(one.field, other.field, differences);
     }
   }
   for (const FieldSpec& field : offered.fields) {

@@ -40,6 +40,7 @@ const char* kind_name(uint16_t kind) {
 uint16_t newest_version(FileKind kind) {
   switch (kind) {
     case FileKind::kRunInfo:
+      return 6;
     case FileKind::kPointer:
       return 5;
     case FileKind::kStripe:

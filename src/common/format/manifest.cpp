@@ -66,7 +66,7 @@ std::vector<const PackedRecord*> one_for_each_slot(std::span<const PackedRecord>
 }  // namespace
 
 Result<> check_result(const Manifest& manifest, const FieldSpec& field, const FieldResult& result) {
-  uint64_t cells = 0;
+  uint64_t cells = field.unstored ? field.domain().cells() : 0;
   for (const StoredBlock& block : result.blocks) {
     if (!lies_in_a_file(manifest, block.file, block.offset) ||
         !chunks_fit(block.box, field.dtype, block.chunks)) {

@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "common/format/axes.hpp"
+#include "common/format/derived.hpp"
 #include "common/format/narrowing.hpp"
 #include "common/format/nodal.hpp"
 #include "common/format/seats.hpp"
@@ -46,6 +47,7 @@ Result<> check_shape(const FieldSpec& field) {
 }
 
 Result<> check_blocks(const FieldSpec& field) {
+  if (field.unstored) return fail(Code::kInvalid, "only a derived field can keep its analyses alone");
   if (field.blocks == 0) return fail(Code::kInvalid, "blocks must be at least 1");
   if (field.every == 0) return fail(Code::kInvalid, "every must be at least 1");
   if (field.is_static && field.every != 1) {
@@ -157,10 +159,11 @@ Result<> check_over_time(const FieldSpec& field) {
 }
 
 // Only whole steps are deleted. Whoever counts on the room should learn at once that it will not come.
-Result<> check_drops(const std::vector<FieldSpec>& fields) {
+Result<> check_drops(const std::vector<FieldSpec>& fields, bool derives) {
   for (const FieldSpec& field : fields) {
     if (!field.over_time.drops_snapshots || field.is_static) continue;
-    if (std::ranges::none_of(fields, [](const FieldSpec& any) { return any.over_time.longest() > 0; }))
+    if (!derives &&
+        std::ranges::none_of(fields, [](const FieldSpec& any) { return any.over_time.longest() > 0; }))
       return fail(Code::kInvalid, "field '{}' has drop_snapshots, but no field has a window", field.name);
     for (const FieldSpec& other : fields) {
       if (other.is_static || other.over_time.drops_snapshots || field.every % other.every != 0) continue;
@@ -174,9 +177,16 @@ Result<> check_drops(const std::vector<FieldSpec>& fields) {
   return {};
 }
 
+Result<> check_derived_drops(const Declaration& declaration) {
+  std::vector<FieldSpec> fields(declaration.derived.size());
+  std::ranges::transform(declaration.derived, fields.begin(), &Derivation::field);
+  return check_drops(fields, false);
+}
+
 Result<> check_size_of_attributes(const Declaration& declaration) {
   size_t count = declaration.attributes.size();
   for (const FieldSpec& field : declaration.fields) count += field.attributes.size();
+  for (const Derivation& one : declaration.derived) count += one.field.attributes.size();
   if (count > kMaxDeclaredAttributes)
     return fail(Code::kInvalid, "there are {} attributes in all, and the limit is {}", count,
                 kMaxDeclaredAttributes);
@@ -245,8 +255,10 @@ Result<Declaration> normalize(Declaration declaration) {
     return fail(Code::kInvalid, "field '{}' is declared twice", twin->name);
   }
   return check_expiry(declaration.expiry)
-      .and_then([&] { return check_drops(fields); })
+      .and_then([&] { return check_drops(fields, !declaration.derived.empty()); })
       .and_then([&] { return link_coordinates(fields); })
+      .and_then([&] { return normalize_derivations(declaration); })
+      .and_then([&] { return check_derived_drops(declaration); })
       .map([&] { return std::move(declaration); });
 }
 

@@ -9,6 +9,7 @@ namespace tp {
 namespace {
 
 constexpr std::string_view kWindowsInfix = ".over";
+constexpr std::string_view kDerivedSuffix = ".derived";
 
 }  // namespace
 
@@ -35,6 +36,7 @@ std::string with_suffix(const std::string& name, std::string_view suffix) {
 }
 
 std::string name_of_windows(const std::string& simulation, uint32_t length) {
+  if (length == kDerivedSeries) return with_suffix(simulation, kDerivedSuffix);
   return with_suffix(simulation, fmt::format("{}{}", kWindowsInfix, length));
 }
 
@@ -50,7 +52,13 @@ bool are_windows_of(const RunId& windows, const RunId& source, uint32_t length) 
                                 : number == derived;
 }
 
+uint32_t length_of_windows(const std::string& simulation) {
+  if (simulation.ends_with(kDerivedSuffix)) return kDerivedSeries;
+  return std::strtoul(&simulation[simulation.find_last_not_of("0123456789") + 1], nullptr, 10);
+}
+
 bool is_name_of_windows(std::string_view simulation) {
+  if (simulation.ends_with(kDerivedSuffix)) return true;
   const size_t digits = simulation.find_last_not_of("0123456789") + 1;
   return digits < simulation.size() && simulation.substr(0, digits).ends_with(kWindowsInfix);
 }

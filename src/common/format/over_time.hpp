@@ -10,6 +10,11 @@ namespace tp {
 
 constexpr uint32_t kMaxWindowSteps = 100'000;
 
+// A derived step is a window of one step. It has a series of its own, which goes by this in place of a
+// length.
+constexpr uint32_t kDerivedSeries = kMaxWindowSteps + 1;
+constexpr uint32_t steps_in_window(uint32_t length) { return length == kDerivedSeries ? 1 : length; }
+
 // What a run of windows has beside its results: attributes of its declaration, and a field of two numbers.
 constexpr const char* kWindowStepsAttribute = "tidepool_window_steps";
 constexpr const char* kFirstWindowAttribute = "tidepool_first_window";
@@ -46,9 +51,11 @@ std::string to_string(const Expiry& expiry);
 
 // `name` and then `suffix`. If that is too long for a name, a hash stands for the end of `name`.
 std::string with_suffix(const std::string& name, std::string_view suffix);
-// The simulation that has another's windows of this length: "jet.over24".
+// The simulation that has another's windows of this length: "jet.over24", or "jet.derived".
 std::string name_of_windows(const std::string& simulation, uint32_t length);
 bool is_name_of_windows(std::string_view simulation);
+// What such a name ends with. Any number for another name.
+uint32_t length_of_windows(const std::string& simulation);
 // What a run's windows are declared as, unless another run has that name.
 RunId id_of_windows(const RunId& source, uint32_t length);
 // True if the uids say so, whichever release declared the windows.

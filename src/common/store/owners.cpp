@@ -137,8 +137,10 @@ Result<> prepare_claim(Store& store, const std::string& name, const std::string&
   if (claimant == Claimant::kWriter && is_name_of_windows(name)) {
     const Result<bool> is_taken = has_file(store, layout::owner(name));
     if (is_taken != false) return is_taken.map([](bool /*it_is*/) {});
-    return fail(Code::kInvalid, "a name that ends as '{}' does is kept for the pool's statistics over steps",
-                name);
+    return fail(
+        Code::kInvalid,
+        "a name that ends as '{}' does is kept for the pool's statistics over steps and derived fields",
+        name);
   }
   return on_folder(*store.parts().front(), name, [&](FolderShard& catalog) -> Result<> {
     if (user.empty() || catalog.is_marked) return {};
@@ -211,7 +213,8 @@ std::string source_of_windows(const std::string& name) {
 
 Result<std::set<std::string>> named_readers(Store& store, const std::string& name, const std::string& owner) {
   std::vector<std::string> folders{readers_of_simulation(name), readers_of_user(owner)};
-  if (const std::string source = source_of_windows(name); source != name) {
+  for (std::string source = name; source_of_windows(source) != source;) {
+    source = source_of_windows(source);
     const Result<std::string> sources = read_owner(store, source);
     if (!sources && !is_damage(sources.error())) return fail(sources.error());
     if (sources == owner) folders.push_back(readers_of_simulation(source));

@@ -26,7 +26,7 @@ Result<uint64_t> places_before(Store& store, const RunInfo& info) {
   const RunId& id = info.declaration.id;
   Result<std::optional<RunId>> source;
   if (is_name_of_windows(id.name) && info.declaration.attributes.contains(kFirstWindowAttribute))
-    source = find_source_of_windows(store, id);
+    source = find_origin_of_windows(store, id);
   if (!source && source.error().code != Code::kDenied) return fail(source.error());
   return list_numbered(store, beside_folder(source.value_or(std::nullopt).value_or(id)))
       .map([](const auto& notes) { return notes.empty() ? 0 : notes.rbegin()->first; });

@@ -103,7 +103,7 @@ Result<UpkeepNote> decode_upkeep_note(ByteSpan bytes) {
     is_sound &=
         std::exchange(end, steps.to) <= steps.from && steps.from < steps.to && steps.to <= note->counted;
   for (const auto& [length, progress] : note->windows)
-    is_sound &= length > 0 && length <= kMaxWindowSteps && progress.next <= kMaxSteps;
+    is_sound &= length > 0 && length <= kDerivedSeries && progress.next <= kMaxSteps;
   return is_sound ? note : fail(Code::kCorrupt, "it counts impossible steps");
 }
 
@@ -112,7 +112,7 @@ bool asks_for_windows(std::span<const FieldSpec> fields) {
 }
 
 bool asks_for_upkeep(const Declaration& declaration) {
-  return declaration.expiry.is_set() || asks_for_windows(declaration.fields);
+  return declaration.expiry.is_set() || !declaration.derived.empty() || asks_for_windows(declaration.fields);
 }
 
 Result<> enlist_for_upkeep(Store& store, const RunId& run) {

@@ -37,10 +37,6 @@ std::string begun_key(const RunId& source, uint32_t length, uint64_t window) {
   return receipt_key(source, length, window) + ".begun";
 }
 
-uint32_t length_in(const std::string& name) {
-  return std::strtoul(&name[name.find_last_not_of("0123456789") + 1], nullptr, 10);
-}
-
 }  // namespace
 
 Result<WindowsHomes> read_windows_homes(Store& store, const RunId& source) {
@@ -50,7 +46,7 @@ Result<WindowsHomes> read_windows_homes(Store& store, const RunId& source) {
   WindowsHomes homes;
   for (const StoreEntry& entry : *entries) {
     const uint64_t length = layout::number_in(entry.name.substr(0, entry.name.find('-'))).value_or(0);
-    if (entry.is_folder || length == 0 || length > kMaxWindowSteps) continue;
+    if (entry.is_folder || length == 0 || length > kDerivedSeries) continue;
     auto home = read_windows_file<WindowsHome>(store, folder + '/' + entry.name, FileKind::kWindowsHome);
     if (!home) return fail(home.error());
     homes[length].push_back(std::move(*home));
@@ -91,6 +87,15 @@ Result<uint64_t> count_receipted(Store& store, const RunId& source, uint32_t len
   });
 }
 
+Result<> remove_receipts_from(Store& store, const RunId& source, uint32_t length, uint64_t window) {
+  return list_numbered(store, receipt_folder(source, length)).and_then([&](const auto& sizes) {
+    Result<> done;
+    for (auto each = sizes.lower_bound(window); done && each != sizes.end(); ++each)
+      done = store.remove(receipt_key(source, length, each->first));
+    return done;
+  });
+}
+
 Result<std::vector<std::string>> receipt_folders(Store& store, const RunId& source) {
   return store.list(windows_folder(source)).map([&](const std::vector<StoreEntry>& entries) {
     std::vector<std::string> folders;
@@ -104,7 +109,7 @@ Result<std::vector<std::string>> receipt_folders(Store& store, const RunId& sour
 
 // Either of its names may have been cut, or have got a suffix.
 Result<std::optional<RunId>> find_source_of_windows(Store& store, const RunId& windows) {
-  const uint32_t length = length_in(windows.name);
+  const uint32_t length = length_of_windows(windows.name);
   Result<std::optional<RunId>> source;
   const auto try_run = [&](const RunId& name) {
     const Result<RunId> run = identify_run(store, name);
@@ -127,11 +132,20 @@ Result<std::optional<RunId>> find_source_of_windows(Store& store, const RunId& w
   return source;
 }
 
+Result<std::optional<RunId>> find_origin_of_windows(Store& store, const RunId& windows) {
+  Result<std::optional<RunId>> source = find_source_of_windows(store, windows);
+  if (!source || !*source || length_of_windows((*source)->name) != kDerivedSeries) return source;
+  return find_source_of_windows(store, **source).map([&](const std::optional<RunId>& origin) {
+    return origin ? origin : *source;
+  });
+}
+
 Result<bool> has_window_due(Store& store, const RunId& source, const Declaration& windows) {
   const std::vector<int64_t>& first = windows.attributes.at(kFirstWindowAttribute).integers;
   return count_published(store, windows.id).and_then([&](StepIndex published) {
     const uint64_t next = (first.empty() ? 0 : first.front()) + published;
-    return has_file(store, layout::manifest(source, (next + 1) * length_in(windows.id.name) - 1));
+    return has_file(store, layout::manifest(
+                               source, (next + 1) * steps_in_window(length_of_windows(windows.id.name)) - 1));
   });
 }
 
@@ -143,7 +157,7 @@ Result<> check_no_former_windows(Store& store, const std::string& name, const st
   if (!entries) return fail(entries.error());
   for (const StoreEntry& entry : *entries) {
     const std::string other = layout::unescape(entry.name).value_or("");
-    if (other != name_of_windows(name, length_in(other))) continue;
+    if (other != name_of_windows(name, length_of_windows(other))) continue;
     const Result<std::string> owner = read_owner(store, other);
     if (!owner && !is_damage(owner.error())) return fail(owner.error());
     if (owner.value_or(user) == user) continue;

@@ -42,11 +42,15 @@ Result<> write_receipt(Store& store, const RunId& source, uint32_t length, uint6
                        const WindowReceipt& receipt);
 // The window after the last that has a receipt, or 0.
 Result<uint64_t> count_receipted(Store& store, const RunId& source, uint32_t length);
+// For a copy of the source that lacks the steps of this window, and of later ones.
+Result<> remove_receipts_from(Store& store, const RunId& source, uint32_t length, uint64_t window);
 
 Result<std::vector<std::string>> receipt_folders(Store& store, const RunId& source);
 
 // The run that has this run of windows. Nothing if it has left the store.
 Result<std::optional<RunId>> find_source_of_windows(Store& store, const RunId& windows);
+// The same, but past a run of derived steps to the one that writers have sent.
+Result<std::optional<RunId>> find_origin_of_windows(Store& store, const RunId& windows);
 // Whether the source has filled a window that they lack.
 Result<bool> has_window_due(Store& store, const RunId& source, const Declaration& windows);
 // kDenied if the name has no owner, and another user's windows of it are still there.

@@ -125,6 +125,9 @@ Result<> set_attributes(const tidepool_attribute* given, size_t count, Attribute
 }
 
 Result<FieldSpec> convert_field(const tidepool_field& given) {
+  if (given.expression != nullptr || given.analyses_only != 0)
+    return fail(Code::kInvalid,
+                "expression and analyses_only are for derived fields, which are declared at open");
   const Result<Dtype> dtype = convert_type(given.dtype, given.components);
   if (!dtype) return fail(dtype.error());
   FieldSpec field{.name = given.name,
@@ -153,6 +156,26 @@ Result<FieldSpec> convert_field(const tidepool_field& given) {
   return set_grid(given, field)
       .and_then([&] { return given.as_float32 != 0 ? store_as_float32(field) : Result<>(); })
       .map([&] { return std::move(field); });
+}
+
+static Result<> add_field(tidepool_field given, Declaration& declaration) {
+  if (given.expression == nullptr)
+    return convert_field(given).map(
+        [&](FieldSpec&& field) { declaration.fields.push_back(std::move(field)); });
+  const auto is_set = [](const auto& numbers) { return std::ranges::any_of(numbers, std::identity()); };
+  if (given.dimensions != 0 || given.dtype != 0 || given.blocks > 1 || given.components > 1 ||
+      given.nodal != 0 || given.periodic != 0 || given.as_float32 != 0 || is_set(given.origin) ||
+      is_set(given.spacing) || is_set(given.axes))
+    return fail(Code::kInvalid, "a derived field gets its type and grid from the fields that it names");
+  const std::string expression = std::exchange(given.expression, nullptr);
+  const bool is_unstored = std::exchange(given.analyses_only, 0) != 0;
+  given.dtype = TIDEPOOL_FLOAT64;
+  given.shape[0] = given.blocks = given.dimensions = 1;
+  if (!is_set(std::array{given.abs_error, given.rel_error, given.pointwise_error})) given.lossless = 1;
+  return convert_field(given).map([&](FieldSpec&& field) {
+    field.unstored = is_unstored;
+    declaration.derived.push_back({expression, std::move(field)});
+  });
 }
 
 Result<PoolOptions> convert(const tidepool_options* raw) {
@@ -195,13 +218,12 @@ Result<Declaration> convert(const tidepool_declaration* raw) {
     declaration.writers = given->writers;
   }
   const tidepool_field* next = given->fields;
-  while (declaration.fields.size() < given->field_count) {
+  for (size_t left = given->field_count; left > 0; --left) {
     const auto whole = read_struct(next, "tidepool_field");
     if (!whole) return fail(whole.error());
     if (next->name == nullptr) return null_argument("a field's name");
-    auto field = convert_field(*whole);
-    if (!field) return fail(Code::kInvalid, "field {}: {}", quoted_text(next->name), field.error().message);
-    declaration.fields.push_back(std::move(*field));
+    if (const Result<> added = add_field(*whole, declaration); !added)
+      return fail(Code::kInvalid, "field {}: {}", quoted_text(next->name), added.error().message);
     next = next_struct(next);
   }
   return set_attributes(given->attributes, given->attribute_count, declaration.attributes).map([&] {

@@ -32,8 +32,10 @@ std::set<RunId>& own_runs() {
 
 // A run's windows have its name.
 bool is_or_has_windows_of(const RunId& run, const RunId& opened) {
-  return run.run == opened.run && (run.name == opened.name || (is_name_of_windows(run.name) &&
-                                                               run.name.starts_with(opened.name + ".over")));
+  return run.run == opened.run &&
+         (run.name == opened.name || (is_name_of_windows(run.name) &&
+                                      (run.name.starts_with(opened.name + ".over") ||
+                                       run.name.starts_with(name_of_windows(opened.name, kDerivedSeries)))));
 }
 
 bool is_of_this_process(const Run& run) {
@@ -47,7 +49,7 @@ Result<bool> is_of_job(const Run& run, uint64_t job) {
   Store& store = run.store().whole_store();
   if (!is_name_of_windows(run.id().name) || !run.declaration().attributes.contains(kFirstWindowAttribute))
     return has_job(store, run.id(), job);
-  const Result<std::optional<RunId>> source = find_source_of_windows(store, run.id());
+  const Result<std::optional<RunId>> source = find_origin_of_windows(store, run.id());
   if (!source) return source.error().code == Code::kDenied ? Result<bool>(false) : fail(source.error());
   return *source ? has_job(store, **source, job) : false;
 }

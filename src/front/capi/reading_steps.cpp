@@ -83,7 +83,7 @@ tidepool_status tidepool_results_step_fields(const tidepool_results_step* step, 
   return call({step, names, count}, [&] {
     std::vector<std::string> found;
     for (const tp::FieldSpec& field : step->step.declaration().fields) {
-      if (step->step.id_of(field.name, step->level)) found.push_back(field.name);
+      if (!field.unstored && step->step.id_of(field.name, step->level)) found.push_back(field.name);
     }
     *names = tp::capi::hand_out_texts(found);
     *count = found.size();

@@ -3,6 +3,7 @@
 #include "common/base/machine.hpp"
 #include "common/env/loop.hpp"
 #include "front/cli/results_options.hpp"
+#include "helper/upkeep/derived_analyses.hpp"
 #include "helper/upkeep/share.hpp"
 #include "helper/upkeep/visit.hpp"
 #include "operator/admin/admin_client.hpp"
@@ -50,25 +51,29 @@ Result<upkeep::WindowResult> compute(Store& store, const upkeep::WindowPlan& pla
     merge_into(total, std::move(share));
   };
   return for_each_in_parallel(
-             plan.shares.size(), std::min(usable_cores(), kMostThreads),
+             plan.share_count(), std::min(usable_cores(), kMostThreads),
              [&](size_t share) { return compute_share(store, share_of(plan, share)).map(add); })
+      .and_then([&] { return analyse_alone(store, plan, total); })
       .map([&] { return std::move(total); });
 }
 
-Result<> catch_up(const Run& run, const Clocks& clocks, upkeep::OldWindows old) {
+Result<> catch_up(Store& store, const RunId& run, const Clocks& clocks, upkeep::OldWindows old) {
   upkeep::VisitReport report{.has_moved = true};
+  std::optional<RunId> follower;
   uint64_t windows = 0;
   uint64_t deleted = 0;
   while (report.has_moved && !report.is_over) {
-    upkeep::Visit visit(run.store(), note_name(run.id()), run.id(), old);
+    upkeep::Visit visit(store, note_name(run), run, old);
     visit.begin();
     while (const upkeep::WindowPlan* plan = visit.next_window())
-      visit.publish(compute(run.store(), *plan), clocks.now());
+      visit.publish(compute(store, *plan), clocks.now());
     report = visit.end(clocks.now());
     windows += report.windows;
     deleted += report.deleted;
+    if (report.follower) follower = report.follower;
   }
-  fmt::print("Published {} windows of {}, and deleted {} steps\n", windows, to_string(run.id()), deleted);
+  fmt::print("Published {} windows of {}, and deleted {} steps\n", windows, to_string(run), deleted);
+  if (Result<> done = follower ? catch_up(store, *follower, clocks, old) : Result<>(); !done) return done;
   if (report.awaits_request) fmt::print("It gets windows only on request: {}\n", report.problem);
   return report.problem.empty() || report.awaits_request
              ? Result<>()
@@ -89,12 +94,13 @@ Action define(CLI::App& app) {
                            : *choice == "skip" ? OldWindows::kSkip
                                                : OldWindows::kPublish;
     return options->open().and_then(
-        [&](const Run& run) { return catch_up(run, Clocks(options->store), old); });
+        [&](const Run& run) { return catch_up(run.store(), run.id(), Clocks(options->store), old); });
   };
 }
 
-const Command kCommand("upkeep", "Publish a run's windows and expire its steps now, with or without a pool",
-                       define);
+const Command kCommand(
+    "upkeep", "Publish a run's windows and derived fields and expire its steps now, with or without a pool",
+    define);
 
 }  // namespace
 }  // namespace tp::cli::upkeep_command

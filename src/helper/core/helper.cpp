@@ -124,6 +124,7 @@ class Helper::Parts {
   }
 
   Node& node() { return node_; }
+  Analyst& analyst() { return analyst_; }
   UserMeter& users() { return user_reports_.meter(); }
   Assembler& assembler() { return assembler_; }
 
@@ -235,6 +236,8 @@ bool Helper::is_alone_without_store() const { return parts_->is_alone_without_st
 void Helper::drain(std::function<void()> done) { parts_->drain(std::move(done)); }
 HelperReport Helper::report() const { return parts_->report(); }
 Node& Helper::node() { return parts_->node(); }
+Analyst& Helper::analyst() { return parts_->analyst(); }
+
 UserMeter& Helper::users() { return parts_->users(); }
 void Helper::report_upkeep_waits(std::function<std::vector<std::string>()> source) {
   parts_->upkeep_waits = std::move(source);

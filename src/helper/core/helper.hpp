@@ -53,6 +53,8 @@ struct HelperEnv {
   Journal& votes;
 };
 
+class Analyst;
+
 class Helper {
  public:
   // Recovers what its journals hold, joins the pool under a new incarnation, and serves.
@@ -72,6 +74,7 @@ class Helper {
   // For services that run beside it on its loop.
   [[nodiscard]] Node& node();
   [[nodiscard]] UserMeter& users();
+  [[nodiscard]] Analyst& analyst();
   // `listener` hears of each step that it publishes, if that or its run asks for windows or expiry.
   void on_upkeep_due(std::function<void(const RunId&)> listener);
   // `source` gives HelperReport::upkeep_waits.

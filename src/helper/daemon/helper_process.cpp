@@ -178,7 +178,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, LateStore& store, co
   OwnerDesk owner_desk(helper.node());
   AppendDesk append_desk(helper.node());
   upkeep::Dean dean(helper.node());
-  upkeep::Visitor visitor(helper.node(), helper.users());
+  upkeep::Visitor visitor(helper.node(), helper.users(), helper.analyst());
   helper.on_upkeep_due(std::bind_front(&upkeep::Dean::note_published, &dean));
   helper.report_upkeep_waits(std::bind_front(&upkeep::Dean::waits, &dean));
   Scope retrial;

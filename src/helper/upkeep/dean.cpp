@@ -133,6 +133,7 @@ Task<> Dean::send(Rota::Assignment assignment) {
   const Answer<VisitReport> answer = co_await answers;
   at_windows_.erase(assignment.note);
   is_unheard_ = !answer.result;
+  if (answer.result && answer.result->follower) note_published(*answer.result->follower);
   rota_.give_back(
       assignment.note,
       answer.result ? *answer.result

@@ -9,6 +9,7 @@
 #include "common/format/missing_value.hpp"
 #include "common/format/no_data.hpp"
 #include "helper/upkeep/cover.hpp"
+#include "helper/upkeep/derived_plan.hpp"
 #include "helper/upkeep/outputs.hpp"
 #include "results/reader/error_bound.hpp"
 
@@ -186,12 +187,6 @@ class Planner {
   size_t extra_boxes_ = 0;
 };
 
-Result<std::optional<Step>> described_step(const Source& source, StepIndex index) {
-  Result<std::optional<Step>> step = source.step(index);
-  if (!step || !*step) return step;
-  return (*step)->with_attributes().map([](const Step& described) { return std::optional(described); });
-}
-
 }  // namespace
 
 Result<WindowPlan> plan_window(const Run& run, WindowName name, StepIndex end, uint32_t length) {
@@ -205,16 +200,16 @@ Result<WindowPlan> plan_window(const Run& run, WindowName name, StepIndex end, u
   for (StepIndex next = first; next < end; next += kMostStepsAtOnce) {
     std::vector<std::optional<Step>> steps(std::min(kMostStepsAtOnce, end - next));
     Result<> added = run.store().overlap(steps.size(), [&](size_t at) {
-      return described_step(*source, next + at).map([&](const auto& step) { steps[at] = step; });
+      return source->described_step(next + at).map([&](const auto& step) { steps[at] = step; });
     });
     for (const std::optional<Step>& step : steps) {
-      if (added && step) added = planner.add(*step);
+      if (added && step) added = length == kDerivedSeries ? plan_derived(*step, plan) : planner.add(*step);
     }
     if (!added) return fail(added.error());
     if (next == first && steps.front()) number = steps.front()->number();
   }
   if (plan.name.index == 0 && source->has_static_fields()) {
-    const Result<> added = described_step(*source, 0).and_then([&](const std::optional<Step>& step) {
+    const Result<> added = source->described_step(0).and_then([&](const std::optional<Step>& step) {
       return step ? planner.add_static_fields(*step) : Result<>();
     });
     if (!added) return fail(added.error());
@@ -227,6 +222,8 @@ Result<WindowPlan> plan_window(const Run& run, WindowName name, StepIndex end, u
 }
 
 Share share_of(const WindowPlan& plan, size_t position) {
+  if (position >= plan.shares.size())
+    return {.window = plan.name, .sweep = plan.sweeps[position - plan.shares.size()]};
   Share share{plan.name, {}, plan.shares[position]};
   for (const Batch& batch : share.batches) {
     for (const Tile& tile : batch) share.inputs.try_emplace(tile.input, plan.inputs[tile.input]);

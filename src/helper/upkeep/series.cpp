@@ -5,7 +5,6 @@
 #include "common/store/step_digests.hpp"
 #include "common/store/step_listing.hpp"
 #include "helper/node/tidy.hpp"
-#include "helper/upkeep/outputs.hpp"
 #include "results/reader/decisions.hpp"
 #include "results/reader/published.hpp"
 
@@ -34,6 +33,7 @@ Result<RunInfo> declare_windows(Store& store, const Run& source, uint32_t length
   RunInfo mine{{.id = id_of_windows(source.id(), length), .writers = 1}, *owner, source.info().sequence};
   mine.declaration.attributes = {{kWindowStepsAttribute, {.integers = {length}}},
                                  {kFirstWindowAttribute, {.integers = {static_cast<int64_t>(first)}}}};
+  if (length == kDerivedSeries) mine.declaration.attributes.erase(kWindowStepsAttribute);
   const Result<std::optional<RunInfo>> earlier =
       source.id().uid.has_own_folder() ? std::nullopt : find_earlier_windows(store, source.id(), length);
   if (!earlier) return fail(earlier.error());
@@ -77,8 +77,21 @@ Result<uint64_t> count_if_renamed(Store& store, const Run& source, const Declara
   });
 }
 
-// What a published window shows of itself now.
-Result<WindowReceipt> examine_window(const Run& target, StepIndex index) {
+// Values that were stored only to be analysed may lie on shards that the manifest does not name.
+Result<> remove_unstored(const Run& target, const Manifest& manifest) {
+  if (std::ranges::none_of(manifest.whole->forms, &FieldSpec::unstored)) return {};
+  return list_answering(target.store(), layout::step_folder(target.id(), manifest.step))
+      .and_then([&](const PartialListing& files) {
+        Result<> done;
+        for (const std::string& name : names_other_than(files.entries, manifest.files)) {
+          if (done) done = target.store().remove(layout::step_file(target.id(), manifest.step, name));
+        }
+        return done;
+      });
+}
+
+// What a published window shows of itself now. `tidies` needs its manifest to be durable.
+Result<WindowReceipt> examine_window(const Run& target, StepIndex index, bool tidies = false) {
   Store& store = target.store();
   const std::string folder = layout::step_folder(target.id(), index);
   const Result<std::optional<Manifest>> manifest = read_manifest(store, target.declaration(), index);
@@ -90,6 +103,8 @@ Result<WindowReceipt> examine_window(const Run& target, StepIndex index) {
       has_all_files(**manifest, files->entries) ? true : is_deleted(store, target.info(), **manifest);
   if (!is_sound) return fail(is_sound.error());
   if (!*is_sound) return fail(Code::kCorrupt, "the store has lost a file of {}", folder);
+  if (const Result<> tidied = tidies ? remove_unstored(target, **manifest) : Result<>(); !tidied)
+    return fail(tidied.error());
   WindowReceipt receipt;
   auto& results = receipt.results.emplace();
   const WholeStep& whole = *(*manifest)->whole;
@@ -105,7 +120,7 @@ Result<std::optional<WindowReceipt>> settle_window(Store& store, const Run& targ
   const Result<bool> published = tidy_if_published(store, {target.id(), index});
   if (!published) return fail(published.error());
   if (!*published) return std::nullopt;
-  Result<WindowReceipt> receipt = examine_window(target, index);
+  Result<WindowReceipt> receipt = examine_window(target, index, true);
   if (!receipt || (receipt->results && !receipt->results->empty())) return receipt;
   return first_unneeded(target.store(), target.declaration())
       .and_then([&](StepIndex first) {
@@ -184,7 +199,7 @@ Result<bool> Series::open(bool may_declare, StepIndex thinned, OldWindows old) {
 Result<bool> Series::begin_first(StepIndex thinned, OldWindows old) {
   const Result<StepIndex> end = thinned_without_receipts(source_.store(), source_.id());
   if (!end) return fail(end.error());
-  uint64_t done = *end > thinned ? (*end - 1) / length_ + 1 : 0;
+  uint64_t done = *end > thinned ? (*end - 1) / steps_ + 1 : 0;
   const RunId own = id_of_windows(source_.id(), length_);
   const Result<std::vector<RunInfo>> runs =
       source_.info().knows_nesting && done == 0 ? std::vector<RunInfo>() : list_runs(store_, own.name);
@@ -199,11 +214,11 @@ Result<bool> Series::begin_first(StepIndex thinned, OldWindows old) {
   const Result<std::vector<StepState>> steps =
       source_.info().knows_nesting ? std::vector<StepState>() : list_steps(source_.store(), source_.info());
   if (!steps) return fail(steps.error());
-  const std::span later = std::span(*steps).subspan(std::min<size_t>(done * length_, steps->size()));
+  const std::span later = std::span(*steps).subspan(std::min<size_t>(done * steps_, steps->size()));
   if (std::ranges::count(later, StepState::kDeleted) > 0) {
     if (old == OldWindows::kAsk) return false;
     if (old == OldWindows::kSkip) {
-      const Result<uint64_t> archived = count_archivable(source_, *steps, length_);
+      const Result<uint64_t> archived = count_archivable(source_, *steps, steps_);
       if (!archived) return fail(archived.error());
       done = std::max(done, *archived);
     }
@@ -321,8 +336,10 @@ Result<> Series::check_has_no_gap() const {
 }
 
 Result<WindowPlan> Series::plan(StepIndex end) const {
-  const WindowName name{source_.id(), progress_.next * length_, target_->id(), progress_.next - first_};
+  const WindowName name{source_.id(), progress_.next * steps_, target_->id(), progress_.next - first_};
   if (const Result<> whole = check_has_no_gap(); !whole) return fail(whole.error());
+  if (const Result<> noted = follower() ? enlist_for_upkeep(store_, *follower()) : Result<>(); !noted)
+    return fail(noted.error());
   return plan_window(source_, name, end, length_).and_then([&](WindowPlan&& plan) {
     return note_begun(source_.store(), length_, progress_.next, {name.source, name.target, name.index})
         .map([&] { return std::move(plan); });
@@ -331,8 +348,8 @@ Result<WindowPlan> Series::plan(StepIndex end) const {
 
 Result<std::optional<WindowPlan>> Series::plan_next(StepIndex published, bool are_all) {
   for (;;) {
-    const StepIndex first = progress_.next * length_;
-    if (first + (are_all ? 1 : length_) > published) return std::nullopt;
+    const StepIndex first = progress_.next * steps_;
+    if (first + (are_all ? 1 : steps_) > published) return std::nullopt;
     const Result<bool> is_there = settle_if_published(progress_.next);
     if (!is_there) return fail(is_there.error());
     if (*is_there) {
@@ -344,7 +361,7 @@ Result<std::optional<WindowPlan>> Series::plan_next(StepIndex published, bool ar
     } else if (is_closed_) {
       return std::nullopt;
     } else {
-      return plan(std::min(first + length_, published));
+      return plan(std::min(first + steps_, published));
     }
   }
 }
@@ -363,8 +380,9 @@ Result<> Series::close() {
 }
 
 // A window that is there speaks for itself, so that no snapshot goes while it is damaged.
-Result<StepFacts::Windows> Series::look_up(StepIndex step, const FieldSpec& field, uint32_t level) {
-  if (const uint64_t window = step / length_; checked_ != window) {
+Result<StepFacts::Windows> Series::look_up(StepIndex step, std::span<const std::string> results,
+                                           uint32_t level) {
+  if (const uint64_t window = step / steps_; checked_ != window) {
     Result<WindowReceipt> receipt = examine(window);
     if (receipt && !receipt->results) {
       receipt = read_receipt(source_.store(), source_.id(), length_, window).map([](const auto& found) {
@@ -376,12 +394,18 @@ Result<StepFacts::Windows> Series::look_up(StepIndex step, const FieldSpec& fiel
     checked_receipt_ = std::move(*receipt);
   }
   if (!checked_receipt_.results) return StepFacts::Windows::kUnknown;
-  for (size_t each = 0; each < field.over_time.windows.size(); ++each) {
-    if (field.over_time.windows[each] == length_ &&
-        !checked_receipt_.results->contains({output_name(field, static_cast<Statistic>(each)), level}))
-      return StepFacts::Windows::kNoResult;
+  for (const std::string& name : results) {
+    if (!checked_receipt_.results->contains({name, level})) return StepFacts::Windows::kNoResult;
   }
   return StepFacts::Windows::kAveraged;
+}
+
+std::optional<RunId> Series::follower() const {
+  const auto has_windows = [](const Derivation& one) { return one.field.over_time.longest() > 0; };
+  if (length_ != kDerivedSeries || !target_ ||
+      std::ranges::none_of(source_.declaration().derived, has_windows))
+    return std::nullopt;
+  return target_->id();
 }
 
 }  // namespace tp::upkeep

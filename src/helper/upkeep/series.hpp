@@ -1,4 +1,5 @@
-// A run's windows of one length, and the run that has them, which has no writer and no ledger. Calls block.
+// A run's windows of one length, or its derived steps, and the run that has them, which has no writer and no
+// ledger. Calls block.
 #pragma once
 
 #include "common/store/window_receipts.hpp"
@@ -19,6 +20,7 @@ class Series {
       : store_(store),
         source_(std::move(source)),
         length_(length),
+        steps_(steps_in_window(length)),
         progress_(progress),
         homes_(std::move(homes)) {}
 
@@ -35,8 +37,10 @@ class Series {
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   // An error if its folder has left the store while it was open.
   [[nodiscard]] Result<> check_is_there() const;
-  // What the window that has this step of the source has made of the field. It must be published.
-  Result<StepFacts::Windows> look_up(StepIndex step, const FieldSpec& field, uint32_t level);
+  // Whether the window that has this step of the source has these results. It must be published.
+  Result<StepFacts::Windows> look_up(StepIndex step, std::span<const std::string> results, uint32_t level);
+  // The run of derived steps, if those ask for windows of their own.
+  [[nodiscard]] std::optional<RunId> follower() const;
 
  private:
   Result<bool> begin_first(StepIndex thinned, OldWindows old);
@@ -52,7 +56,8 @@ class Series {
 
   Store& store_;
   Run source_;
-  uint32_t length_;
+  uint32_t length_;  // Or kDerivedSeries.
+  uint32_t steps_;   // In a window.
   WindowProgress& progress_;
   std::vector<WindowsHome> homes_;
   std::optional<Run> target_;  // Unless it is away, or not declared.

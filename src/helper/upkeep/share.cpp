@@ -2,11 +2,13 @@
 
 #include "common/format/layout.hpp"
 #include "common/store/run_folder.hpp"
+#include "common/store/shards.hpp"
 #include "helper/hold/step_files.hpp"
 #include "helper/node/tidy.hpp"
 #include "helper/upkeep/accumulator.hpp"
 #include "helper/upkeep/cover.hpp"
 #include "helper/upkeep/source.hpp"
+#include "helper/upkeep/sweep.hpp"
 #include "helper/upkeep/window_room.hpp"
 
 namespace tp::upkeep {
@@ -176,6 +178,7 @@ Result<WindowResult> compute_share(Store& store, const Share& share) {
     return Source::open(borrow_run(store, info));
   });
   if (!source) return fail(source.error());
+  if (share.sweep) return compute_sweep(store, *source, share.window, *share.sweep);
   ShareWork work(store, *source, share);
   WindowResult result;
   for (const Batch& batch : share.batches) {
@@ -185,28 +188,41 @@ Result<WindowResult> compute_share(Store& store, const Share& share) {
 }
 
 void merge_into(WindowResult& total, WindowResult share) {
+  const auto add = [&](FieldResult& sum, FieldResult& part) {
+    sum.stats.merge(part.stats);
+    sum.error = std::max(sum.error, part.error);
+    for (StoredBlock& block : part.blocks) {
+      block.file += total.files.size();
+      sum.blocks.push_back(std::move(block));
+    }
+  };
+  for (auto& [derivation, part] : share.derived) add(total.derived[derivation], part);
   for (auto& [input, part] : share.inputs) {
     InputResult& sum = total.inputs[input];
     sum = {std::move(sum.results), std::min(sum.lowest, part.lowest), std::max(sum.highest, part.highest)};
     sum.results.resize(part.results.size());
-    for (size_t each = 0; each < part.results.size(); ++each) {
-      sum.results[each].stats.merge(part.results[each].stats);
-      for (StoredBlock& block : part.results[each].blocks) {
-        block.file += total.files.size();
-        sum.results[each].blocks.push_back(std::move(block));
-      }
-    }
+    for (size_t each = 0; each < part.results.size(); ++each) add(sum.results[each], part.results[each]);
   }
   total.files.insert(total.files.end(), share.files.begin(), share.files.end());
 }
 
 Result<std::string> put_window_file(Store& store, const WindowName& window, const Buffers& contents,
                                     std::string_view suffix) {
-  const std::string name = name_by_contents(contents, suffix);
+  std::string name = name_by_contents(contents, suffix);
+  Result<std::vector<ShardInfo>> shards = read_shards(store);
+  if (!shards) return fail(shards.error());
+  std::erase_if(*shards, [](const ShardInfo& shard) { return shard.state != ShardState::kActive; });
+  const uint64_t first = checksum(bytes_of(name));
   const StepName step{window.target, window.index};
+  // A shard that is ill or full passes it on to the next.
   const auto put = [&] {
-    return RunFolder(store, step.run)
-        .put_leaving(layout::step_file(step.run, step.step, name), contents, window.leaves_free);
+    Result<> done = fail(Code::kUnavailable, "no shard takes new files");
+    for (size_t tried = 0; tried < shards->size() && !done; ++tried) {
+      name = name_on_shard(name, (*shards)[(first % shards->size() + tried) % shards->size()].id);
+      done = RunFolder(store, step.run)
+                 .put_leaving(layout::step_file(step.run, step.step, name), contents, window.leaves_free);
+    }
+    return done;
   };
   Result<> written = put();
   if (!written && written.error().code == Code::kNoSpace && drop_unowed_ballast(store) == true)

@@ -48,6 +48,12 @@ Result<std::optional<Step>> Source::step(StepIndex index) const {
   });
 }
 
+Result<std::optional<Step>> Source::described_step(StepIndex index) const {
+  Result<std::optional<Step>> found = step(index);
+  if (!found || !*found) return found;
+  return (*found)->with_attributes().map([](const Step& described) { return std::optional(described); });
+}
+
 std::vector<OwnField> fields_in(const Step& step) {
   const StepFields& outline = step.outline();
   std::vector<OwnField> fields;

@@ -12,6 +12,8 @@ class Source {
 
   // Nothing if the step is deleted. kCorrupt if it is lost.
   [[nodiscard]] Result<std::optional<Step>> step(StepIndex index) const;
+  // The same, with its attributes.
+  [[nodiscard]] Result<std::optional<Step>> described_step(StepIndex index) const;
   [[nodiscard]] bool has_static_fields() const { return first_ != nullptr; }
 
  private:

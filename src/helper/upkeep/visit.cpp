@@ -1,5 +1,7 @@
 #include "helper/upkeep/visit.hpp"
 
+#include "helper/upkeep/derived_plan.hpp"
+#include "helper/upkeep/outputs.hpp"
 #include "helper/upkeep/window_step.hpp"
 #include "results/reader/decisions.hpp"
 #include "results/reader/unpublished.hpp"
@@ -9,6 +11,7 @@ namespace tp::upkeep {
 void Visit::begin() {
   if (!went_well(open_run()) || !run_) return;
   if (!went_well(check_note())) return run_.reset();
+  if (!run_->declaration().derived.empty()) note_.windows.try_emplace(kDerivedSeries);
   const StepIndex scanned = note_.scanned;
   went_well(scan());
   if (note_.scanned > scanned) {
@@ -119,14 +122,21 @@ void Visit::note_wishes(std::span<const FieldSpec> fields, StepIndex step) {
   }
 }
 
-// Long windows come first, since they are rare, and short ones might otherwise fill every visit.
+// The series that is furthest behind comes first, so that none fills every visit and holds up the others.
 const WindowPlan* Visit::next_window() {
-  for (auto each = series_.rbegin(); each != series_.rend() && !is_deleted_; ++each) {
-    planned_ = each->first;
-    if (stalled_.contains(planned_)) continue;
-    Result<std::optional<WindowPlan>> plan = each->second.plan_next(note_.scanned, has_all_steps_);
+  std::vector<uint32_t> lengths;
+  for (const auto& [length, series] : series_) {
+    if (!is_deleted_ && !stalled_.contains(length)) lengths.push_back(length);
+  }
+  std::ranges::sort(lengths, {}, [&](uint32_t length) {
+    return std::pair(note_.windows.at(length).next * steps_in_window(length), ~steps_in_window(length));
+  });
+  for (const uint32_t length : lengths) {
+    planned_ = length;
+    Series& series = series_.at(length);
+    Result<std::optional<WindowPlan>> plan = series.plan_next(note_.scanned, has_all_steps_);
     if (!plan && plan.error().code == Code::kNotFound)  // A step was deleted as it was read.
-      plan = each->second.plan_next(note_.scanned, has_all_steps_);
+      plan = series.plan_next(note_.scanned, has_all_steps_);
     if (!went_well(plan)) stalled_.insert(planned_);
     if (plan && *plan) return &plan_.emplace(std::move(**plan));
   }
@@ -151,7 +161,8 @@ void Visit::publish(Result<WindowResult> result, const TimeOfDay& now) {
   // It is no problem if a rival has published the window meanwhile, or `rm` has taken some of its steps.
   const Result<std::optional<WindowPlan>> next =
       series_.at(planned_).plan_next(note_.scanned, has_all_steps_);
-  if (next && (!*next || (*next)->name.index != plan_->name.index || (*next)->steps_of != plan_->steps_of)) {
+  if (next && (!*next || (*next)->name.index != plan_->name.index || (*next)->steps_of != plan_->steps_of ||
+               (*next)->derived.size() != plan_->derived.size())) {
     report_.has_moved = true;
     return;
   }
@@ -168,13 +179,14 @@ Result<StepFacts> Visit::facts_of(const Step& step) {
   using Content = StepFacts::Content;
   const StepIndex index = step.manifest().step;
   const auto is_pending = [&](uint32_t length) {
-    return !series_.contains(length) || index / length >= note_.windows.at(length).next;
+    return !series_.contains(length) || index / steps_in_window(length) >= note_.windows.at(length).next;
   };
   const bool has_writers = step.manifest().whole && !is_name_of_windows(note_.run.name);
   StepFacts facts{.content = has_writers ? Content::kEmpty : Content::kNothing,
                   .published_unix_ms = step.manifest().published_unix_ms};
   for (const auto& [length, progress] : note_.windows) {
-    if (is_pending(length) && !has_ended(length)) facts.windows = StepFacts::Windows::kPending;
+    if (is_pending(length) && (length == kDerivedSeries || !has_ended(length)))
+      facts.windows = StepFacts::Windows::kPending;
   }
   std::vector<OwnField> fields = fields_in(step);
   std::erase_if(fields, [&](const OwnField& field) { return field.spec->is_static && index > 0; });
@@ -186,16 +198,30 @@ Result<StepFacts> Visit::facts_of(const Step& step) {
       facts.windows = StepFacts::Windows::kPending;
   }
   if (facts.content != Content::kSnapshots || facts.windows == StepFacts::Windows::kPending) return facts;
+  return look_up_results(step, fields).map([&](StepFacts::Windows found) {
+    facts.windows = found;
+    return facts;
+  });
+}
+
+Result<StepFacts::Windows> Visit::look_up_results(const Step& step, std::span<const OwnField> fields) {
+  Result<StepFacts::Windows> worst = StepFacts::Windows::kAveraged;
+  const auto look_up = [&](uint32_t length, const std::vector<std::string>& results, uint32_t level) {
+    worst = worst.and_then([&](StepFacts::Windows so_far) {
+      return series_.at(length)
+          .look_up(step.manifest().step, results, level)
+          .map([&](StepFacts::Windows found) { return std::max(so_far, found); });
+    });
+  };
   for (const OwnField& field : fields) {
-    for (const uint32_t length : field.spec->over_time.windows) {
-      if (length == 0) continue;
-      const Result<StepFacts::Windows> found =
-          series_.at(length).look_up(index, *field.spec, field.entry->level);
-      if (!found) return fail(found.error());
-      facts.windows = std::max(facts.windows, *found);
+    for (size_t each = 0; each < kStatisticNames.size(); ++each) {
+      if (const uint32_t length = field.spec->over_time.windows[each]; length > 0)
+        look_up(length, {output_name(*field.spec, static_cast<Statistic>(each))}, field.entry->level);
     }
   }
-  return facts;
+  if (const std::vector<std::string> derived = derived_from(step); !derived.empty())
+    look_up(kDerivedSeries, derived, 0);
+  return worst;
 }
 
 Result<Rules> Visit::read_rules() const {
@@ -275,7 +301,7 @@ Result<> Visit::thin(const Rules& rules, const TimeOfDay& now) {
   }
   for (const auto& [length, progress] : note_.windows) {
     if (!thinning.is_held || !has_ended(length) ||
-        progress.next * length > std::max(note_.expired, note_.counted))
+        progress.next * steps_in_window(length) > std::max(note_.expired, note_.counted))
       continue;
     return fail(Code::kClosed,
                 "{} is closed, so the steps that lack their window there do not expire. Delete them with "
@@ -304,13 +330,16 @@ Result<> Visit::expire_run(const Rules& rules, const TimeOfDay& now) {
 VisitReport Visit::end(const TimeOfDay& now) {
   if (!run_) return report_;
   for (auto& [length, series] : series_) {
-    if (!has_all_steps_ || (!is_deleted_ && note_.windows.at(length).next * length < note_.scanned)) continue;
+    if (series.follower() && (has_all_steps_ || report_.windows > 0)) report_.follower = series.follower();
+    if (!has_all_steps_ ||
+        (!is_deleted_ && note_.windows.at(length).next * steps_in_window(length) < note_.scanned))
+      continue;
     went_well(series.close());
     if (!is_deleted_) went_well(series.check_is_there());
   }
   report_.is_over = has_all_steps_ && std::ranges::all_of(note_.windows, [&](const auto& windows) {
                       return is_deleted_ || has_ended(windows.first) ||
-                             windows.second.next * windows.first >= note_.scanned;
+                             windows.second.next * steps_in_window(windows.first) >= note_.scanned;
                     });
   const Result<Rules> rules = is_deleted_ ? Rules() : read_rules();
   if (is_deleted_) {

@@ -19,8 +19,10 @@ struct VisitReport {
   uint64_t windows = 0;
   uint64_t deleted = 0;
   std::string problem;
-  bool awaits_request = false;  // The only problem is that a person must decide: see OldWindows.
-  MSGPACK_DEFINE(run, is_over, has_moved, is_open, due_in_ms, windows, deleted, problem, awaits_request)
+  bool awaits_request = false;    // The only problem is that a person must decide: see OldWindows.
+  std::optional<RunId> follower;  // Its derived steps ask for windows, and it may have got more.
+  MSGPACK_DEFINE(run, is_over, has_moved, is_open, due_in_ms, windows, deleted, problem, awaits_request,
+                 follower)
 };
 
 class Visit {
@@ -54,6 +56,7 @@ class Visit {
   void note_wishes(std::span<const FieldSpec> fields, StepIndex step);
   // Whether there will be no more windows of this length.
   [[nodiscard]] bool has_ended(uint32_t length) const;
+  Result<StepFacts::Windows> look_up_results(const Step& step, std::span<const OwnField> fields);
   Result<StepFacts> facts_of(const Step& step);
   [[nodiscard]] Result<Rules> read_rules() const;
   Thinning decide(const Rules& rules, const TimeOfDay& now);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/async/side_by_side.hpp"
+#include "helper/upkeep/derived_analyses.hpp"
 #include "helper/upkeep/job.hpp"
 #include "helper/upkeep/share.hpp"
 
@@ -42,7 +43,8 @@ struct Visitor::Spread {
   }
 };
 
-Visitor::Visitor(Node& node, UserMeter& users) : node_(node), users_(users) {
+Visitor::Visitor(Node& node, UserMeter& users, Analyst& analyst)
+    : node_(node), users_(users), analyst_(analyst) {
   node_.rpc.serve<VisitRun>(Access::kPoolKey, [this](VisitRun request, const Caller& caller) {
     scope_.spawn(visit(std::move(request), caller));
   });
@@ -98,7 +100,7 @@ void Visitor::log(const VisitReport& report) {
   }
   node_.count("upkeep_failed");
   if (std::exchange(problems_[report.run], report.problem) != report.problem)
-    spdlog::warn("the windows or the expiry of {} must wait: {}", report.run, report.problem);
+    spdlog::warn("the windows, derived fields or expiry of {} must wait: {}", report.run, report.problem);
 }
 
 // A window leaves others three quarters of what its owner's steps must, so that it still fits once those have
@@ -112,8 +114,24 @@ Task<Result<WindowResult>> Visitor::spread(const WindowPlan& plan) {
     return place({std::move(share), plan.owner}, spread);
   };
   const size_t at_once = std::clamp<size_t>(node_.directory.ring().size(), 1, kMostSharesAtOnce);
-  co_await side_by_side(node_.loop, plan.shares.size(), at_once, work);
+  co_await side_by_side(node_.loop, plan.share_count(), at_once, work);
+  if (!spread.total) co_return std::move(spread.total);
+  const Result<> analysed = co_await analyse(plan, *spread.total);
+  if (!analysed) co_return fail(analysed.error());
   co_return std::move(spread.total);
+}
+
+// An interruption that keeps coming may be the plug-in's own doing, so the last try records it.
+Task<Result<>> Visitor::analyse(const WindowPlan& plan, WindowResult& result) {
+  for (int tries = 1;; ++tries) {
+    AnalysedStep step = to_analyse(plan, result);
+    if (step.manifest.fields.empty()) co_return Result<>();
+    const Result<> analysed =
+        co_await analyst_.analyse(shards_, step.declaration, step.manifest, tries == kMostProblems);
+    if (analysed) take_analyses(std::move(step), result);
+    if (analysed || tries == kMostProblems) co_return analysed;
+    co_await sleep(node_.loop, jittered(node_.loop, kLongestPause));
+  }
 }
 
 Task<> Visitor::place(ComputeShare request, Spread& spread) {

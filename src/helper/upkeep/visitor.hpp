@@ -4,6 +4,7 @@
 
 #include "helper/node/node.hpp"
 #include "helper/node/user_meter.hpp"
+#include "helper/publish/analyst.hpp"
 #include "helper/upkeep/messages.hpp"
 #include "helper/upkeep/pool_clock.hpp"
 
@@ -13,19 +14,22 @@ class Job;
 
 class Visitor {
  public:
-  Visitor(Node& node, UserMeter& users);
+  Visitor(Node& node, UserMeter& users, Analyst& analyst);
 
  private:
   struct Spread;
 
   Task<> visit(VisitRun request, Caller caller);
   Task<Result<WindowResult>> spread(const WindowPlan& plan);
+  Task<Result<>> analyse(const WindowPlan& plan, WindowResult& result);
   Task<> place(ComputeShare request, Spread& spread);
   Task<> compute(ComputeShare request, Caller caller);
   void log(const VisitReport& report);
 
   Node& node_;
   UserMeter& users_;
+  Analyst& analyst_;
+  ShardCalls shards_{node_, Lane::kUpkeep};
   PoolClock clock_{node_};
   std::map<std::string, const Job*> visiting_;   // By note.
   std::map<std::string, std::string> problems_;  // The last that was logged of each run.

@@ -1,5 +1,6 @@
-// A window is a function of published steps alone. So any helper may compute any share of it, any number of
-// times, and the one exclusive create of its manifest decides which attempt counts.
+// A window is a function of published steps alone, and a derived step is a window of one. So any helper may
+// compute any share of it, any number of times, and the one exclusive create of its manifest decides which
+// attempt counts.
 #pragma once
 
 #include "common/format/manifest.hpp"
@@ -31,6 +32,20 @@ struct Tile {
 };
 using Batch = std::vector<Tile>;
 
+// Derived fields on one grid, for tiles that are computed in this order.
+struct Sweep {
+  std::vector<uint32_t> derivations;  // Positions in Declaration::derived.
+  std::vector<Box> tiles;
+  MSGPACK_DEFINE(derivations, tiles)
+};
+
+struct DerivedOutput {
+  FieldSpec field;
+  ArrayKind kind = ArrayKind::kBoxes;
+  std::string
+      problem;  // Why the step's fields do not fit its expression. The derived step then has this text.
+};
+
 struct WindowName {
   RunId source;
   StepIndex first = 0;  // Its first step there.
@@ -50,6 +65,12 @@ struct WindowPlan {
   std::optional<std::array<int64_t, 2>> step_bounds;  // The first and the last step that count.
   std::optional<std::array<double, 2>> time_bounds;
   StepAttributes attributes;  // The run's and the inputs'.
+  // Only a derived step has these. Its inputs are the static fields.
+  std::map<uint32_t, DerivedOutput> derived;  // By position in Declaration::derived.
+  std::vector<Sweep> sweeps;                  // They are shares too.
+  StepLabel label;
+
+  [[nodiscard]] size_t share_count() const { return shares.size() + sweeps.size(); }
 };
 
 // What one or several shares have made of an input.
@@ -64,14 +85,16 @@ struct WindowResult {
   std::vector<std::string> files;
   std::map<uint32_t, InputResult> inputs;
   uint64_t stored_bytes = 0;  // Of one share.
-  MSGPACK_DEFINE(files, inputs, stored_bytes)
+  std::map<uint32_t, FieldResult> derived;
+  MSGPACK_DEFINE(files, inputs, stored_bytes, derived)
 };
 
 struct Share {
   WindowName window;
   std::map<uint32_t, WindowInput> inputs;
   std::vector<Batch> batches;
-  MSGPACK_DEFINE(window, inputs, batches)
+  std::optional<Sweep> sweep;  // In place of batches.
+  MSGPACK_DEFINE(window, inputs, batches, sweep)
 };
 
 }  // namespace tp::upkeep

@@ -12,6 +12,7 @@
 #include "helper/publish/draft.hpp"
 #include "helper/upkeep/outputs.hpp"
 #include "helper/upkeep/share.hpp"
+#include "helper/upkeep/sweep.hpp"
 #include "results/reader/decisions.hpp"
 
 namespace tp::upkeep {
@@ -31,6 +32,7 @@ class WindowDrafter {
     if (namesake != outputs_.end() && namesake->first.first == field.name &&
         namesake->second.field.is_static != field.is_static)
       return;
+    if (kind == ArrayKind::kText && outputs_.contains({field.name, level})) return;
     index_.attributes[field.name] = std::move(attributes);
     std::ranges::sort(result.blocks, {}, [](const StoredBlock& block) { return block.box.first(); });
     const std::pair key(field.name, level);
@@ -45,15 +47,20 @@ class WindowDrafter {
                     .shape = {1, 1, kCount},
                     .dtype = std::is_integral_v<T> ? Dtype::kInt64 : Dtype::kFloat64};
     if (kCount > 1) field.axis_names[2] = "bounds";
-    const auto [bytes, stats] =
-        encode_chunk({.dtype = field.dtype}, field.shape, std::as_bytes(std::span(numbers)));
+    add_values(std::move(field), kCount > 1 ? ArrayKind::kBoxes : ArrayKind::kScalar,
+               std::as_bytes(std::span(numbers)));
+  }
+
+  // Likewise.
+  void add_values(FieldSpec field, ArrayKind kind, ByteSpan values) {
+    const auto [bytes, stats] = encode_chunk({.dtype = field.dtype}, field.shape, values);
     const StoredBlock block{.box = field.domain(),
                             .file = manifest_.whole->index_file,
                             .offset = total_size(index_.values),
                             .chunks = {{static_cast<uint32_t>(bytes.size()), checksum(bytes.span())}}};
     index_.values.push_back(bytes);
-    add(std::move(field), kCount > 1 ? ArrayKind::kBoxes : ArrayKind::kScalar, 0,
-        {.blocks = {block}, .stats = stats});
+    if (kind == ArrayKind::kText) field.shape = {1, 1, 1};
+    add(std::move(field), kind, 0, {.blocks = {block}, .stats = stats});
   }
 
   StepDraft finish() {
@@ -65,7 +72,8 @@ class WindowDrafter {
       listed.form = forms.position_of(form);
       listed.error = component_error(form);
       place(output.result.blocks, form.rank(), listed);
-      index_.figures.push_back({.stats = std::move(output.result.stats)});
+      output.result.blocks.clear();
+      index_.figures.push_back(std::move(output.result));
       whole.fields.push_back(std::move(listed));
     }
     index_.endings.resize(1);
@@ -122,8 +130,50 @@ void add_results(const WindowPlan& plan, WindowResult& result, bool of_static, W
   }
 }
 
+// Leaves out the values that were stored only to be analysed, and the files that have nothing else.
+void drop_unstored(const WindowPlan& plan, WindowResult& result) {
+  std::vector<std::string> files;
+  std::map<uint32_t, uint32_t> positions;
+  const auto keep = [&](FieldResult& field) {
+    const auto renumber = [&](uint32_t& file) {
+      const auto [position, is_new] = positions.try_emplace(file, files.size());
+      if (is_new) files.push_back(result.files.at(file));
+      file = position->second;
+    };
+    for (StoredBlock& block : field.blocks) renumber(block.file);
+    for (Attachment& attachment : field.attachments) renumber(attachment.file);
+  };
+  for (auto& [derivation, made] : result.derived) {
+    if (plan.derived.at(derivation).field.unstored) made.blocks.clear();
+    keep(made);
+  }
+  for (auto& [input, made] : result.inputs) std::ranges::for_each(made.results, keep);
+  result.files = std::move(files);
+}
+
+void add_derived(const WindowPlan& plan, WindowResult& result, WindowDrafter& drafter) {
+  for (const auto& [derivation, output] : plan.derived) {
+    if (!output.problem.empty()) continue;
+    FieldResult& made = result.derived.at(derivation);
+    FieldSpec field = with_kept_bound(output.field, made.error);
+    Attributes attributes = std::exchange(field.attributes, {});
+    const ArrayKind kind = field.unstored ? ArrayKind::kBoxes : output.kind;
+    drafter.add(std::move(field), kind, 0, std::move(made), std::move(attributes));
+  }
+  for (const auto& [derivation, output] : plan.derived) {
+    if (output.problem.empty()) continue;
+    drafter.add_values({.name = with_suffix(output.field.name, "_problem"),
+                        .dimensions = 1,
+                        .shape = {1, 1, output.problem.size()},
+                        .dtype = Dtype::kUint8},
+                       ArrayKind::kText, bytes_of(output.problem));
+  }
+}
+
 StepDraft draft_window(const WindowPlan& plan, WindowResult result) {
+  drop_unstored(plan, result);
   WindowDrafter drafter(plan, std::move(result.files));
+  add_derived(plan, result, drafter);
   if (plan.step_bounds) {
     drafter.add_label("first_step", std::array{plan.step_bounds->front()});
     drafter.add_label("last_step", std::array{plan.step_bounds->back()});
@@ -134,6 +184,7 @@ StepDraft draft_window(const WindowPlan& plan, WindowResult result) {
   add_results(plan, result, false, drafter);
   add_results(plan, result, true, drafter);
   StepDraft draft = drafter.finish();
+  draft.manifest.label = plan.label;
   if (plan.time_bounds)
     draft.manifest.label.time = std::midpoint(plan.time_bounds->front(), plan.time_bounds->back());
   if (plan.attributes.contains("")) draft.index.attributes[""] = plan.attributes.at("");

@@ -191,18 +191,19 @@ class Restorer {
         .and_then([&] { return is_closed ? copy_closing(from_, *run, closing) : Result<>(); })
         .and_then([&] { return note_age_of_copy(store_, run->info()); })
         .and_then([&] { return read_windows_homes(from_.store(), from_.id()); })
-        .and_then([&](const WindowsHomes& homes) { return copy_all_windows(*run, homes); });
+        .and_then(
+            [&](const WindowsHomes& homes) { return copy_all_windows(from_.id(), *run, homes, is_closed); });
   }
 
   // Windows that have left the store, or are damaged, do not keep their run from coming back.
-  Result<> copy_all_windows(const Run& run, const WindowsHomes& homes) {
+  Result<> copy_all_windows(const RunId& from, const Run& run, const WindowsHomes& homes, bool is_closed) {
     for (const auto& [length, some] : homes) {
-      auto home = std::ranges::find(some, from_.id(), &WindowsHome::source);
+      auto home = std::ranges::find(some, from, &WindowsHome::source);
       if (home == some.end())
-        home = std::ranges::find(some, from_.id().uid, [](const WindowsHome& one) { return one.source.uid; });
+        home = std::ranges::find(some, from.uid, [](const WindowsHome& one) { return one.source.uid; });
       if (home == some.end()) continue;
       const RunId id = id_of_windows(run.id(), length);
-      const Result<> copied = copy_windows(request_, run, length, home->target, restored_.is_closed);
+      const Result<> copied = copy_windows(request_, run, length, home->target, is_closed);
       if (!copied && is_damage(copied.error())) {
         restored_.notes.push_back(fmt::format("Its windows in {} were not restored: {}",
                                               to_string(home->target), copied.error().message));
@@ -211,8 +212,29 @@ class Restorer {
       }
       copies_.insert(copies_.begin(), id);
       if (!copied) return copied;
+      if (Result<> own = length == kDerivedSeries ? copy_windows_of_derived(home->target, id) : Result<>();
+          !own)
+        return own;
     }
     return {};
+  }
+
+  // The former run of derived steps may have gone on, so its receipts count only for the steps that were
+  // copied.
+  Result<> copy_windows_of_derived(const RunId& former, const RunId& id) {
+    const Result<RunInfo> info = read_run_info(store_, id);
+    if (!info) return fail(info.error());
+    const Run run = borrow_run(store_, *info);
+    const Result<StepIndex> count = count_published(run.store(), id);
+    const Result<bool> is_closed = run.closed();
+    if (!count || !is_closed) return fail(count ? is_closed.error() : count.error());
+    return read_windows_homes(run.store(), id).and_then([&](const WindowsHomes& homes) {
+      Result<> done;
+      for (const auto& [length, some] : homes) {
+        if (done && !*is_closed) done = remove_receipts_from(run.store(), id, length, *count / length);
+      }
+      return done.and_then([&] { return copy_all_windows(former, run, homes, *is_closed); });
+    });
   }
 
   Result<> end_replaced() {

@@ -207,7 +207,12 @@ Result<RunState> Run::state() const {
   if (!source) return fail(source.error());
   if (!*source) return RunState::kIdle;
   Result<RunState> state = has_file(store, layout::closed(**source)).and_then([&](bool is_closed) {
-    return is_closed ? RunState::kOpen : state_of_unclosed(store, **source);
+    if (is_closed || !is_name_of_windows((*source)->name))
+      return is_closed ? RunState::kOpen : state_of_unclosed(store, **source);
+    // The source is a run of derived steps, which may have been closed since.
+    return read_run_info(store, **source)
+        .and_then([&](const RunInfo& info) { return borrow_run(store, info).state(); })
+        .map([](RunState own) { return own == RunState::kIdle ? own : RunState::kOpen; });
   });
   if (state != RunState::kIdle) return state;
   return has_window_due(store, **source, declaration()).map([](bool has) {

@@ -83,6 +83,10 @@ Result<std::string> Step::text(std::string_view name) const {
 
 Result<> Step::read(const FieldResult& field, const Selection& cells, std::span<std::byte> values,
                     unsigned threads) const {
+  if (spec(field).unstored) {
+    return fail(Code::kNotFound, "only the analyses of '{}' are kept, since it is derived with store=False",
+                spec(field).name);
+  }
   const StoredField stored{spec(field), field.blocks, [&](uint32_t file) { return key_of(field, file); }};
   if (const Result<> read = read_cells(*store_, stored, cells, values, threads); !read)
     return fail(explain(field, read.error()));

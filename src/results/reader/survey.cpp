@@ -185,7 +185,7 @@ class Surveyor {
     listed.time_scale = time_scale_of(declaration.attributes);
     for (uint32_t id = 0; id < declaration.fields.size(); ++id) {
       const StepFields::Entry& entry = step.outline().entry(id);
-      if (entry.manifest == nullptr) continue;
+      if (entry.manifest == nullptr || declaration.fields[id].unstored) continue;
       const FieldSpec& field = declaration.fields[id];
       SurveyedField& known = declaration.writers > 0
                                  ? describe(field, entry.kind, declaration.id, listed.number)
