@@ -98,6 +98,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [One build of a plug-in for each result](one-build-of-a-plug-in.md)
 - [Quantiles of skewed fields](quantiles-of-skewed-fields.md)
 - [Windows are a function of the store](windows-and-expiry.md)
+- [Derived fields](derived-fields.md)
 - [Deletion on proof](deletion-on-proof.md)
 - [A turn is kept by progress](turns.md)
 
