@@ -61,7 +61,6 @@ class Members {
   [[nodiscard]] Copies held_back() const;
   void admit(const std::shared_ptr<Member>& copy);
 
-
  private:
   Task<> recover();
   Task<> recover_entry(Journal::EntryId entry);
