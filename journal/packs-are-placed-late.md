@@ -13,6 +13,7 @@ A helper also wrote whatever was due first. Under overload a user with four jobs
 |---|---|
 | A write is late by the upper quartile of the *other* shards' last writes, scaled by its size, with the send path's factor and floor | The send path's `Routes` itself: it is made of addresses, domains and credit, and its samples last 5 s, while a helper may write one pack in each burst |
 | A hedge takes a token, which comes back only if it wins | Hedging every late write doubles the load of a store that is slow for all. A fixed share of hedges is used up by one silent shard. A refill by time is a fifth of the packs of a helper that writes seldom |
+| A helper starts with one token, and saves up to three | With three from the start, 25 of 210 packs were hedged on six well shards of 13.6 Mbit/s, and 18 of those hedges lost (one run, on a busy machine) |
 | A shard in doubt gets probes, and then one pack at a time | Trying it with packs alone delays a step at each try, and each keeps a thread for as long as a mount hangs |
 | The loser is told to stop | Left alone, it takes a drainer's link and its pack's memory for up to 30 s |
 | A loser's file stays until a manifest makes it garbage | An assembler may have found and confirmed it. `DROP=LOSER_STAYS` in `packs.pml` loses the step |

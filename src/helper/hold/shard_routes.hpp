@@ -95,7 +95,7 @@ class HedgeBudget {
  private:
   static constexpr double kMostTokens = 3;
 
-  double tokens_ = kMostTokens;
+  double tokens_ = 1;  // A new helper cannot yet tell a slow shard from a slow store.
   size_t surplus_writes_ = 0;
   uint64_t surplus_bytes_ = 0;
 };
