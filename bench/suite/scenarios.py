@@ -7,8 +7,8 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
-from suite import (cpu, failures, handover, limits, links, many_fields, open_steps, parts, plugins,
-                   publishing, reads, step_limits, steps, steps_faults, users)
+from suite import (cpu, failures, handover, limits, links, many_fields, open_steps, parts, peak_faults,
+                   plugins, publishing, reads, step_limits, steps, steps_faults, users)
 from suite.capped import capped_loopback
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
@@ -132,7 +132,9 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "links-kill": partial(links.burst, links.real_ranks, fault=links.kill_one),
         "links-pause": partial(links.burst, links.real_ranks, fault=links.pause_one),
         "links-resize": partial(links.burst, links.real_ranks, fault=links.resize),
+        "peak-faults-small": peak_faults.SMALL,
     },
+    "peak-faults": peak_faults.SCENARIOS,
     "failures": failures.SCENARIOS,
     "users": {
         "rival": users.rival,
