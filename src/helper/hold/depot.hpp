@@ -2,6 +2,7 @@
 #pragma once
 
 #include "helper/hold/copy_desk.hpp"
+#include "helper/hold/loans.hpp"
 #include "helper/hold/parity_watch.hpp"
 #include "helper/hold/partner_watch.hpp"
 #include "helper/hold/rebuilder.hpp"
@@ -89,6 +90,7 @@ class Depot {
   Task<> rebuild_and_flush(Flush request, Caller caller);
   void on_still_holding(const StillHolding& question, const Caller& caller);
   void on_fetch(const FetchRecord& request, const Caller& caller);
+  Task<> answer_fetch(Journal::EntryId loan, Caller caller);
   Task<> answer_fetch(HeldRef held, Caller caller);
   Task<> answer_fetch(StripeRef held, Caller caller);
   void on_given_up(const GivenUp& notice, const Caller& caller);
@@ -102,6 +104,7 @@ class Depot {
   WatchedJournal journal_;
   Holdings holdings_;
   Stripes stripes_;
+  Loans loans_{node_, journal_, holdings_};
   DiskWatch disk_watch_;
   Scrubber scrubber_;
   UnreadableRecords unreadable_;
