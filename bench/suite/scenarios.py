@@ -10,6 +10,7 @@ from typing import Any
 from suite import (cpu, failures, handover, limits, links, many_fields, open_steps, parts, peak_faults,
                    plugins, publishing, reads, step_limits, steps, steps_faults, users)
 from suite.capped import capped_loopback
+from suite.derived import beside_a_burst, q_criterion
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
 from suite.setting import BUILD, Figures, Setting, Unavailable
@@ -180,6 +181,10 @@ GROUPS: dict[str, dict[str, Scenario]] = {
     "windows": {
         "mean-small": partial(mean_over_time, side=16, blocks=1, steps=1000),
         "mean-large": partial(mean_over_time, side=128, blocks=32, steps=24),
+    },
+    "derived": {
+        "q-criterion": partial(q_criterion, blocks=(4, 6, 6)),
+        "q-beside-a-burst": partial(beside_a_burst, workload={**UNEVEN, "steps": 1}),
     },
     "shapes": {
         "4kb": partial(sustained, block="8x8x16", ranks=256, steps=60),
