@@ -11,8 +11,8 @@ It also trusted whatever a listing showed, although a pack has its name [before 
 
 | Step | Requests |
 |---|---|
-| Holders answer a flush with their packs' names, sizes and indexes | None |
-| Each shard that those packs are on lists the step's folder | One for each such shard |
+| Holders answer a flush with their packs' names, sizes and indexes, and for a whole step their sums | None |
+| Each shard that those packs are on lists the step's folder | One for each such shard, and one for the table of shards |
 | Again, if the step has then waited for over 0.5 s | One more for each |
 | The manifest | As before, in the catalog |
 | Tidying, for which nothing waits | One for each shard, and again after 30 s |
@@ -20,7 +20,9 @@ It also trusted whatever a listing showed, although a pack has its name [before 
 A pack is taken only after its shard has shown it. If the shard fails or is late, the next flush names the pack as unfit, and its writer, which still has the records, packs them again.
 Only for blocks that no holder tells of does the assembler search. It asks all shards side by side and stops once it has every block. `status` and a writer's question about its earlier parts use the same search, which replaced three.
 
-A shard is late after 0.7 s, and four times the median of the others. Calls that are still awaited count, so nothing is packed again when all are slow. Each shard gets eight calls at once, so a silent one cannot take the 48 threads.
+An analysis that takes over a second has its shards asked again, and gives way to another attempt if one is silent.
+
+A shard is late after 0.7 s, and four times the median of the others' slowest answers in 10 s. Going by their last answers was tried first. But behind a full link a sound shard's listing takes up to a second, and an idle one's 5 ms. Calls that are still awaited count, so nothing is packed again when all are slow. Each shard gets eight calls at once, so a silent one cannot take the 48 threads.
 
 ## Options that lost
 
@@ -38,7 +40,7 @@ Safety does not rest on it: a pack that the store does not confirm is checked an
 ## What is left
 
 - A shard can still die between its last answer and the manifest. That is up to 0.5 s, and in a bucket the requests by which assemblers agree on the manifest's bytes. No order of requests closes the gap, since the two are different servers.
-- For a whole step the assembler still reads each pack's sum, and analyses read the packs. Both follow the shards' answers closely, but a shard that falls silent just then holds that step until the request times out.
+- The assembler still reads a pack for an index of over 1 MiB, a sum of over 256 KiB, or a whole step's pack that also has refused parts. A shard that falls silent just before such a sum is read holds that step until the request times out.
 - After a drain or a kill, nobody tells of that helper's packs, so the step lists every shard. It waits only for those that it needs.
 
 `tests/publish/ill_shards_test.cpp` holds the count of requests and each rule.

@@ -18,15 +18,15 @@ using ::testing::Not;
 constexpr size_t kHolders = 8;
 constexpr ShardId kIll = 2;
 
-Declaration with_blocks(uint32_t blocks) {
-  const FieldSpec field{.name = "f", .shape = {blocks, 2, 2}, .blocks = blocks};
+Declaration with_blocks(uint32_t blocks, bool pictures) {
+  const FieldSpec field{.name = "f", .shape = {blocks, 2, 2}, .blocks = blocks, .pictures = pictures};
   return normalize({{"sim", "0", uid_from(7)}, 0, 1000, {field}}).value();
 }
 
 // Holder `n` packs every eighth block, on shard `n` or, once that has been found unfit, on the next.
 struct Pool {
-  explicit Pool(size_t shards = 6, uint32_t blocks = kHolders)
-      : store(world.files, process, shards), declaration(with_blocks(blocks)) {
+  explicit Pool(size_t shards = 6, uint32_t blocks = kHolders, bool pictures = false)
+      : store(world.files, process, shards), declaration(with_blocks(blocks, pictures)) {
     KvUpdate update{.reset = true, .revision = 1};
     for (size_t number = 0; number < kHolders; ++number) {
       Node& holder = holders.emplace_back(world, number).node;
@@ -198,6 +198,18 @@ TEST(IllShards, AShardThatDiesWhileAStepWaitsForItsTurnIsNotNamed) {
   EXPECT_THAT(pool.named_files(1), Each(Not(HasSubstr("@2"))));
 }
 
+TEST(IllShards, AnAnalysisGivesWayIfAShardFallsSilentUnderIt) {
+  Pool pool(6, kHolders, true);
+  pool.begin(0);
+  while (pool.store.all[kIll].requests == 0) pool.wait(100us);
+  pool.store.all[kIll].is_silent = true;
+  pool.wait(4s);
+  ASSERT_TRUE(pool.outcomes.contains(0));
+  EXPECT_THAT(pool.outcomes.at(0).value().problem.message, HasSubstr("shard 2 does not answer"));
+  ASSERT_TRUE(pool.publishes(0, 10s));
+  EXPECT_THAT(pool.named_files(0), Each(Not(HasSubstr("@2"))));
+}
+
 TEST(IllShards, AStepWhoseOnlyCopyIsOnASilentShardWaitsAndSaysForWhich) {
   Pool pool;
   pool.have_let_go = {kIll};
@@ -214,8 +226,8 @@ TEST(IllShards, IfThatShardIsOnlySlowALaterAttemptWaitsLongEnough) {
   pool.have_let_go = {kIll};
   pool.write_pack(kIll, 0, kIll);
   pool.store.all[kIll].latency = 4s;
-  pool.publishes(0, 10s);
-  EXPECT_TRUE(pool.is_published(0) || pool.publishes(0, 30s)) << pool.error_of(0);
+  for (int attempt = 0; attempt < 3 && !pool.is_published(0); ++attempt) pool.publishes(0, 30s);
+  EXPECT_TRUE(pool.is_published(0)) << pool.error_of(0);
 }
 
 TEST(IllShards, APackThatNobodyTellsOfIsFoundBesideASilentShard) {

@@ -162,3 +162,18 @@ def test_an_empty_plugin_folder_makes_only_the_first_step_wait(make_pool, tmp_pa
     # Only the first member tries a step before the helper that has learnt to see it through.
     assert sorted(map(len, put_off))[1] <= 3
     assert np.median(seconds[1:]) < BACKUPS_WAIT_S, f"most steps have waited for a backup's turn: {seconds}"
+
+
+def test_publishing_reads_no_pack_back(bucket, make_pool, connect):
+    pool = make_pool(3, "--store", bucket.location)
+    reads = []
+    bucket.before_answer = lambda method, key: method == "GET" and key.endswith(".pack") and reads.append(key)
+    client = connect(pool.file)
+    declared = client.open("declared", "r", fields={"u": tidepool.Field((4,), "float32", 1, lossless=True)})
+    declared.put(0, "u", 0, (0,), np.zeros(4, "float32"))
+    for writer in range(7):
+        sim = client.open("whole", "r", writer=writer, writers=7)
+        with sim.step(0) as step:
+            step.put("u", np.zeros(4, "float32"), start=(4 * writer,), shape=(28,), lossless=True)
+    wait_until(lambda: len(manifests(bucket)) == 2, what="both steps")
+    assert not reads

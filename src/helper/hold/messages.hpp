@@ -231,7 +231,9 @@ enum class Need : uint8_t {
 struct PackWord {
   std::string name;
   uint64_t size = 0;
-  std::string index;  // Its envelope, with a checksum. Empty if that is too large to keep or to send.
+  // The file's first bytes: its index, and the sum of any parts if that is small. Both have checksums. Empty
+  // if it is too large to keep or to send.
+  std::string index;
   MSGPACK_DEFINE(name, size, index)
 };
 
@@ -251,8 +253,7 @@ struct Flush {
   std::vector<std::string> known;  // Packs of this helper that the asker has been told of.
   // Those of them that their shards have not shown the asker. Their records are to be packed again.
   std::vector<std::string> unfit;
-  bool lets_go = false;  // The ledger is being parked or closed, so the step may never be published.
-  MSGPACK_DEFINE(step, slots, to, need, all, known, unfit, lets_go)
+  MSGPACK_DEFINE(step, slots, to, need, all, known, unfit)
 };
 
 // From an assembler to the step's holders. The manifest is durable, so their copies may go.

@@ -1,23 +1,40 @@
 #include "helper/hold/written_packs.hpp"
 
+#include "common/format/pack.hpp"
+
 namespace tp {
 namespace {
 
 // Past these, the assembler reads an index from the store.
 constexpr uint64_t kMostKeptIndexBytes = uint64_t{32} << 20;
 constexpr uint64_t kMostIndexBytesOfAnAnswer = uint64_t{1} << 20;
+constexpr uint64_t kMostSumBytes = uint64_t{256} << 10;
 constexpr Duration kKeptWithoutCopies = 120s;
 
 bool has(const std::vector<std::string>& names, const PackWord& pack) {
   return std::ranges::find(names, pack.name) != names.end();
 }
 
+// How far into a pack an assembler reads: past the index, to the end of its parts' sum or else their tables.
+uint64_t end_of_sum(const Buffer& index) {
+  uint64_t end = index.size();
+  for (const PackEntry& entry : decode_pack_index(index.span()).value_or(std::vector<PackEntry>())) {
+    if (!entry.spread || entry.header.chunks.empty()) continue;
+    if (entry.spread->sum.size > 0) return entry.spread->sum.end();
+    end = std::max(end, entry.offset + entry.header.chunks.front().size);
+  }
+  return end;
+}
+
 }  // namespace
 
 PackWord word_for(std::string name, const Buffers& pack) {
-  const Buffer& index = pack.front();
-  return {std::move(name), total_size(pack),
-          std::string(index.size() <= kMostIndexBytesOfAnAnswer ? index.text() : "")};
+  PackWord word{std::move(name), total_size(pack)};
+  if (pack.front().size() > kMostIndexBytesOfAnAnswer) return word;
+  const uint64_t end = end_of_sum(pack.front());
+  const uint64_t size = end <= pack.front().size() + kMostSumBytes ? end : pack.front().size();
+  for (auto piece = pack.begin(); word.index.size() < size; ++piece) word.index += piece->text();
+  return word;
 }
 
 void WrittenPacks::note(const StepName& step, PackWord pack) {

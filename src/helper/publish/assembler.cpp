@@ -31,6 +31,7 @@ constexpr uint64_t kMostBytesOfAnOwnersWideDrafts = uint64_t{192} << 20;
 constexpr Duration kWideDraftPoll = 100ms;
 constexpr uint32_t kMostAnalysisTries = 4;
 constexpr Duration kSlow = 1s;
+constexpr Duration kLongestUnwatched = 8s;
 constexpr size_t kMostAtFault = 4096;  // The list goes into every poll of the ledger, and into etcd.
 
 // Too long for the event loop in a wide step, as is freeing its input. So the worker takes that over.
@@ -44,7 +45,7 @@ Task<Result<StepDraft>> draft_of(Node& node, ShardCalls& shards, RunRef run, Ste
                                  Collection collection, std::shared_ptr<Trial> trial,
                                  Procession& procession) {
   if (run->declaration.writers > 0)
-    co_return co_await read_whole_step(node, shards.for_new_files(), run, step, std::move(collection.records),
+    co_return co_await read_whole_step(node, shards.for_new_files(), run, step, std::move(collection),
                                        std::move(trial), procession);
   co_return co_await node.in_store(Lane::kPublish, draft_manifest, run, step,
                                    std::make_shared<Collection>(std::move(collection)));
@@ -64,6 +65,23 @@ uint64_t guess_memory(const Declaration& declaration, size_t blocks) {
 std::shared_ptr<void> count_towards(const std::shared_ptr<uint64_t>& used, uint64_t bytes) {
   *used += bytes;
   return {used.get(), [used, bytes](void* /*room*/) { *used -= bytes; }};
+}
+
+// For work that reads the step's packs. Their holders can pack them again, but only in another attempt.
+template <class T>
+Task<Result<T>> unless_a_shard_is_silent(Loop& loop, ShardCalls& shards, StepName step,
+                                         std::vector<std::string> packs, Task<Result<T>> work) {
+  if (!shards.has_several()) co_return co_await work;
+  const Inbox<Answer<T>> done(loop);
+  Scope working;
+  working.spawn(deliver(std::move(work), 0, done));
+  for (Duration pause = kSlow;; pause = std::min(2 * pause, kLongestUnwatched)) {
+    std::optional<Answer<T>> answer = co_await done.within(pause);
+    if (answer) co_return std::move(answer->result);
+    const Result<ShardCalls::Shown> shown =
+        co_await shards.show(step, packs, ShardCalls::Patience::kUntilSilent);
+    if (shown && shown->doubt && done.empty()) co_return fail(*shown->doubt);
+  }
 }
 
 std::set<HelperId> first_holders(const Directory& directory, std::span<const Vote> votes) {
@@ -302,8 +320,11 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   }
   const Result<> recounted = co_await recount(*draft);
   if (!recounted) co_return fail(recounted.error());
+  std::vector<std::string> packs = manifest.files;
+  std::erase(packs, "");  // The index, which is yet to be written.
   const Declaration& described = manifest.whole ? index.described : declaration;
-  const Result<> analysed = co_await analyse(step, described, manifest);
+  const Result<> analysed = co_await unless_a_shard_is_silent(node_.loop, flusher_.shards(), step, packs,
+                                                              analyse(step, described, manifest));
   if (!analysed && analysed.error().code == Code::kUnavailable &&
       failed_analyses_[step] < kMostAnalysisTries) {
     co_return Publication{Publication::Kind::kPutOff,

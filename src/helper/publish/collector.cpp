@@ -166,6 +166,7 @@ Task<> Collector::take_found() {
 }
 
 Task<> Collector::take_all(FoundPack pack) {
+  if (!pack.start.empty()) collection_.starts[pack.name] = pack.start;
   for (PackEntry& entry : pack.entries) {
     const uint64_t turn = stats_bytes_ / kStatsBytesInATurn;
     take(pack.name, std::move(entry));
@@ -205,7 +206,6 @@ std::vector<FlushOrder> Collector::orders_for(Round round) const {
                                        : orders_to_all(round);
   for (FlushOrder& order : orders) {
     Flush& request = order.request;
-    request.lets_go = lets_go;
     if (const auto told = told_.find(request.to); told != told_.end()) request.known = told->second;
     std::ranges::copy_if(request.known, std::back_inserter(request.unfit),
                          [this](const std::string& pack) { return unfit_.contains(pack); });

@@ -14,11 +14,12 @@ namespace tp {
 struct Collection {
   // In slot order. Whole only if nothing is missing. One may have the statistics of others of its field.
   std::vector<PackedRecord> records;
-  std::vector<Slot> missing;       // In a run of whole steps, the seats that lack any part.
-  std::vector<HelperId> unheard;   // Helpers that may hold those. If there are none, the blocks are lost.
-  std::set<HelperId> writers;      // That have told of packs.
-  Duration waited{0};              // For holders to write them.
-  Instant shown = Instant::max();  // The shards of all its packs have answered since.
+  std::vector<Slot> missing;      // In a run of whole steps, the seats that lack any part.
+  std::vector<HelperId> unheard;  // Helpers that may hold those. If there are none, the blocks are lost.
+  std::map<std::string, Buffer> starts;  // As FoundPack::start, by pack.
+  std::set<HelperId> writers;            // That have told of packs.
+  Duration waited{0};                    // For holders to write them.
+  Instant shown = Instant::max();        // The shards of all its packs have answered since.
 };
 
 class Collector {
@@ -33,7 +34,6 @@ class Collector {
   // If set, collect() awaits it before it turns from a helper that has failed to any other, and stops on
   // false.
   std::function<Task<bool>()> before_others;
-  bool lets_go = false;  // As in Flush.
 
  private:
   // The last comes before calling a block lost: this helper may not have heard of its holder.

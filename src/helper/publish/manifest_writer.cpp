@@ -195,8 +195,15 @@ Task<Result<>> ManifestWriter::check_shards(Job& job) {
   const std::vector<std::string>& files = job.manifest->files;
   if (!shards_.has_several() || files.empty() || job.shown > node_.loop.now() - kShownLately)
     co_return Result<>();
+  // The next attempt can have a late shard's records packed again. If it could not, the shard may be only
+  // slow.
+  using enum ShardCalls::Patience;
+  const RunId& run = job.step.run;
+  const bool was_put_off = put_off_.contains(run) && put_off_.at(run) == job.step.step;
   const Result<ShardCalls::Shown> shown =
-      co_await shards_.show(job.step, files, ShardCalls::Patience::kUntilSilent);
+      co_await shards_.show(job.step, files, was_put_off ? kUntilSilent : kUntilLate);
+  std::erase_if(put_off_, [this](const auto& entry) { return !node_.directory.run(entry.first); });
+  if (shown && shown->doubt) put_off_[run] = job.step.step;
   if (!shown) co_return fail(shown.error());
   if (shown->doubt) co_return fail(*shown->doubt);
   const auto gone =

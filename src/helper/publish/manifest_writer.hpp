@@ -38,6 +38,7 @@ class ManifestWriter {
 
   Node& node_;
   ShardCalls& shards_;
+  std::map<RunId, StepIndex> put_off_;  // The last step of each whose shards did not answer in time.
   size_t writes_ = 0;
   Instant last_write_;
   Scope scope_;

@@ -18,7 +18,9 @@ Result<FoundPack> read_pack(Store& store, const StepName& step, const PackWord& 
   if (!entries) return fail(entries.error());
   std::erase_if(*entries, [&](const PackEntry& entry) { return !entry.fits_in(pack.size); });
   return (proof == Proof::kToAskFor ? store.confirm(key) : true).map([&](bool is_vouched_for) {
-    return FoundPack{pack.name, std::move(*entries), is_vouched_for};
+    const bool has_parts = !entries->empty() && entries->front().spread;
+    return FoundPack{pack.name, std::move(*entries), is_vouched_for,
+                     has_parts ? Buffer(pack.index) : Buffer()};
   });
 }
 

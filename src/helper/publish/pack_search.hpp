@@ -13,6 +13,7 @@ struct FoundPack {
   std::string name;
   std::vector<PackEntry> entries;  // Those that the file is long enough for.
   bool is_vouched_for = false;     // Nothing may rest on any other. See PackSearch::vouch_for().
+  Buffer start;                    // Of the file, if its writer has told of more than its index.
 };
 
 // It gives no pack that is vouched for twice.

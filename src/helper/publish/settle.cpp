@@ -17,7 +17,6 @@ constexpr Duration kHeldStepsPatience = 2s;
 Task<Result<bool>> flush_step(Node& node, Flusher& flusher, RunRef run, std::span<Vote> votes) {
   const StepIndex step = votes.front().step;
   Collector collector(node, flusher, run->declaration, step, votes);
-  collector.lets_go = true;
   const Result<Collection> collection = co_await collector.collect();
   if (!collection) co_return fail(collection.error());
   const bool has_all = collection->missing.empty();
@@ -69,9 +68,7 @@ Task<Result<bool>> flush_aside(Flusher& flusher, RunRef run, const MergedLedger&
   for (const auto& [step, votes] : steps) {
     const StepName name{run->declaration.id, step};
     for (uint32_t round = 0;; ++round) {
-      std::vector<FlushOrder> orders = flusher.plan(name, votes, failed, Need::kAwaited);
-      for (FlushOrder& order : orders) order.request.lets_go = true;
-      const Flushed flushed = co_await flusher.flush(std::move(orders));
+      const Flushed flushed = co_await flusher.flush(flusher.plan(name, votes, failed, Need::kAwaited));
       const std::vector<HelperId>& unheard = flushed.unheard;
       if (unheard.empty()) break;
       failed.insert(unheard.begin(), unheard.end());
@@ -101,8 +98,7 @@ Task<> flush_unended(Node& node, RunRef run) {
   for (size_t awaited = asked.size(); awaited > 0; --awaited) {
     const Answer<HeldSteps::Reply> answer = co_await answers;
     for (const StepName& step : answer.result.value_or(HeldSteps::Reply()))
-      orders.push_back(
-          {asked[answer.from].address, {.step = step, .to = asked[answer.from].id, .lets_go = true}});
+      orders.push_back({asked[answer.from].address, {.step = step, .to = asked[answer.from].id}});
   }
   co_await flusher.flush(std::move(orders));
 }

@@ -10,6 +10,7 @@ constexpr size_t kCallsAtOnce = 8;  // To one of several shards.
 constexpr Duration kLeastLate = 700ms;
 constexpr Duration kLeastSilent = 2s;
 constexpr int kFarLonger = 4;
+constexpr Duration kPaceCountsFor = 10s;
 constexpr Duration kRestAfterFailure = 10s;
 
 struct Homes {
@@ -18,7 +19,7 @@ struct Homes {
 };
 
 Result<Homes> find_homes(Store& store, const StepName& step, const std::vector<std::string>& names) {
-  Result<std::vector<ShardInfo>> table = known_shards(store);
+  Result<std::vector<ShardInfo>> table = read_shards(store);  // One may have been given up.
   if (!table) return fail(table.error());
   Homes homes{std::move(*table)};
   for (const std::string& name : names) {
@@ -47,32 +48,38 @@ ShardCalls::State::State(Loop& loop) : turns(loop, kCallsAtOnce) {}
 
 Instant ShardCalls::note_start(ShardId shard) {
   State& state = state_of(shard);
-  if (state.calls++ == 0) state.awaited_since = node_.loop.now();
-  return node_.loop.now();
+  if (state.calls.empty()) state.awaited_since = node_.loop.now();
+  return *state.calls.insert(node_.loop.now());
 }
 
 void ShardCalls::note_end(ShardId shard, Instant began, bool has_succeeded) {
   State& state = state_of(shard);
-  --state.calls;
+  state.calls.erase(state.calls.find(began));
   (has_succeeded ? state.awaited_since : state.failed) = node_.loop.now();
-  if (has_succeeded) state.took = node_.loop.now() - began;
+  const Instant now = node_.loop.now();
+  if (!has_succeeded || (now - began < state.took && now < state.took_until)) return;
+  state.took = now - began;
+  state.took_until = now + kPaceCountsFor;
 }
 
 Duration ShardCalls::wait_for(const State& state) const {
-  return state.calls > 0 ? node_.loop.now() - state.awaited_since : 0s;
+  return !state.calls.empty() ? node_.loop.now() - state.awaited_since : 0s;
 }
 
 // Those that are still awaited count too, so none is late if this helper's own link is what is slow.
-bool ShardCalls::is_past(Patience patience, ShardId shard) const {
+bool ShardCalls::is_past(Patience patience, ShardId shard, Instant since) const {
   const auto own = states_.find(shard);
   if (!has_several() || own == states_.end()) return false;
-  const Duration wait = wait_for(own->second);
+  const State& state = own->second;
+  Duration wait = wait_for(state);
+  if (patience == Patience::kUntilLate && !state.calls.empty() && since <= node_.loop.now())
+    wait = std::max(wait, node_.loop.now() - std::max(since, *state.calls.begin()));
   const Duration least =
-      patience == Patience::kUntilLate ? kLeastLate : std::max(kLeastSilent, kFarLonger * own->second.took);
+      patience == Patience::kUntilLate ? kLeastLate : std::max(kLeastSilent, kFarLonger * state.took);
   if (wait <= least) return false;
   std::vector<Duration> others;
-  for (const auto& [other, state] : states_) {
-    if (other != shard) others.push_back(std::max(state.took, wait_for(state)));
+  for (const auto& [other, its] : states_) {
+    if (other != shard) others.push_back(std::max(its.took, wait_for(its)));
   }
   std::ranges::sort(others);
   return others.empty() || wait > kFarLonger * others[(others.size() - 1) / 2];
@@ -102,12 +109,13 @@ Task<Result<ShardCalls::Shown>> ShardCalls::show(StepName step, std::vector<std:
   const Inbox<Answer<Listing>> listings(node_.loop);
   Scope calls;
   for (const auto& [shard, wanted] : homes->names) calls.spawn(deliver(list(shard, step), shard, listings));
+  const Instant began = node_.loop.now();
   Shown shown;
   while (!homes->names.empty()) {
     const std::optional<Answer<Listing>> listing =
         co_await listings.until(has_several() ? node_.loop.now() + kPoll : Instant::max());
     if (!listing) {
-      const auto is_overdue = [&](const auto& awaited) { return is_past(patience, awaited.first); };
+      const auto is_overdue = [&](const auto& awaited) { return is_past(patience, awaited.first, began); };
       if (!std::ranges::all_of(homes->names, is_overdue)) continue;
       shown.doubt = silence_of(homes->names.begin()->first);
       break;
@@ -137,7 +145,8 @@ std::vector<ShardId> ShardCalls::for_new_files() {
     const bool is_ill =
         state != states_.end() && (state->second.failed > node_.loop.now() - kRestAfterFailure ||
                                    std::max(state->second.took, wait_for(state->second)) > kLeastLate);
-    ranks.emplace_back(is_ill, shard.has_catalog, has_several() ? node_.loop.random() : 0, shard.id);
+    ranks.emplace_back(is_ill || shard.is_silent, shard.has_catalog, has_several() ? node_.loop.random() : 0,
+                       shard.id);
   }
   if (ranks.empty()) return {0};  // Its refusal will say why.
   std::ranges::sort(ranks);

@@ -58,15 +58,17 @@ class ShardCalls {
   // Those that take new files, the likeliest to answer first. These two go by the last call above, or show().
   [[nodiscard]] std::vector<ShardId> for_new_files();
   [[nodiscard]] bool has_several() const { return table_.size() > 1; }
-  [[nodiscard]] bool is_past(Patience patience, ShardId shard) const;
+  // A caller who says `since` when it has waited also finds a shard late that answers only the others.
+  [[nodiscard]] bool is_past(Patience patience, ShardId shard, Instant since = Instant::max()) const;
 
  private:
   struct State {
     explicit State(Loop& loop);
     Semaphore turns;
-    size_t calls = 0;
-    Instant awaited_since;  // Its last answer, or the start of a call when it had none.
-    Duration took{0};       // By its last call that succeeded.
+    std::multiset<Instant> calls;  // When they began.
+    Instant awaited_since;         // Its last answer, or the start of a call when it had none.
+    Duration took{0};  // The longest of its last calls that succeeded. A busy shard's differ widely.
+    Instant took_until;
     Instant failed = Instant::min();
   };
 

@@ -27,11 +27,29 @@ struct Gathering {
   RunRef run;
   StepIndex step = 0;
   std::vector<PackedRecord> parts;
+  std::map<std::string, Buffer> starts;
   std::shared_ptr<Trial> trial;
   std::vector<ShardId> shards;
   StepSum sum{{.most_bytes = kMostBytesOfARange}};
   std::vector<SummedPack> packs;  // With no sums.
   uint64_t part_bytes = 0;
+};
+
+// For the reads of one file.
+class WithStartOfFile final : public ForwardingStore {
+ public:
+  WithStartOfFile(Store& store, Buffer start) : store_(store), start_(std::move(start)) {}
+
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
+    if (offset < start_.size() && size <= start_.size() - offset) return start_.slice(offset, size);
+    return store_.read(key, offset, size);
+  }
+
+ private:
+  [[nodiscard]] Result<Store*> target() const override { return &store_; }
+
+  Store& store_;
+  Buffer start_;
 };
 
 std::vector<const PackEntry*> parts_in(const SummedPack& pack) {
@@ -44,7 +62,9 @@ std::vector<const PackEntry*> parts_in(const SummedPack& pack) {
 Result<SummedPack> read_summed_pack(Store& store, const std::shared_ptr<Gathering>& gathering,
                                     SummedPack pack, const NameRange& range) {
   const std::string key = layout::step_file(gathering->run->declaration.id, gathering->step, pack.file);
-  return read_part_sum(store, key, parts_in(pack), range).map([&](PartSum&& sum) {
+  const auto start = gathering->starts.find(pack.file);
+  WithStartOfFile pack_store(store, start == gathering->starts.end() ? Buffer() : start->second);
+  return read_part_sum(pack_store, key, parts_in(pack), range).map([&](PartSum&& sum) {
     pack.sum = std::move(sum);
     return std::move(pack);
   });
@@ -108,6 +128,7 @@ Result<StepDraft> draft_gathered(Store& store, const std::shared_ptr<Gathering>&
   gathering->sum = {};
   gathering->packs.clear();
   gathering->parts.clear();
+  gathering->starts.clear();
   return draft;
 }
 
@@ -119,10 +140,11 @@ Result<Buffers> finish_draft(Store& /*store*/, const std::shared_ptr<StepDraft>&
 }  // namespace
 
 Task<Result<StepDraft>> read_whole_step(Node& node, std::vector<ShardId> shards, RunRef run, StepIndex step,
-                                        std::vector<PackedRecord> parts, std::shared_ptr<Trial> trial,
+                                        Collection collection, std::shared_ptr<Trial> trial,
                                         Procession& procession) {
   const auto gathering = std::make_shared<Gathering>(
-      Gathering{std::move(run), step, std::move(parts), std::move(trial), std::move(shards)});
+      Gathering{std::move(run), step, std::move(collection.records), std::move(collection.starts),
+                std::move(trial), std::move(shards)});
   std::map<std::string, std::map<uint32_t, const PackEntry*>> by_file;
   for (const PackedRecord& part : gathering->parts) {
     by_file[part.file][part.entry.spread->position] = &part.entry;

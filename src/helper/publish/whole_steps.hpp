@@ -2,6 +2,7 @@
 #pragma once
 
 #include "helper/node/node.hpp"
+#include "helper/publish/collector.hpp"
 #include "helper/publish/draft.hpp"
 #include "helper/publish/procession.hpp"
 #include "helper/publish/shard_calls.hpp"
@@ -9,10 +10,10 @@
 
 namespace tp {
 
-// Reads the sums of the packs that hold `parts`, side by side. Those are the parts that count, in slot order.
+// Reads the sums of the collection's packs side by side, unless their writers have told of them.
 // Files that it makes go to the first of `shards` that takes them.
 Task<Result<StepDraft>> read_whole_step(Node& node, std::vector<ShardId> shards, RunRef run, StepIndex step,
-                                        std::vector<PackedRecord> parts, std::shared_ptr<Trial> trial,
+                                        Collection collection, std::shared_ptr<Trial> trial,
                                         Procession& procession);
 // The most memory that drafting them all at once would take.
 uint64_t memory_to_draft(std::span<const PackedRecord> parts);
