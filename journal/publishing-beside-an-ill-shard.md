@@ -44,3 +44,20 @@ Safety does not rest on it: a pack that the store does not confirm is checked an
 - After a drain or a kill, nobody tells of that helper's packs, so the step lists every shard. It waits only for those that it needs.
 
 `tests/publish/ill_shards_test.cpp` holds the count of requests and each rule.
+
+## What the benchmark showed
+
+These are single runs of `./run bench ill-store` on four cores of a busy machine, with shards of 13.6 Mbit/s, so they are rough. Every cell was right.
+
+| Phase | Worst stall, s | Due to visible, s | A new job's first step, s | Sent over stored |
+|---|--:|--:|--:|--:|
+| Control | 0.65 | 14.2 | 3.1 | 1.15 |
+| Slow | 0.52 | 15.6 | 3.0 | 1.18 |
+| Silent | 0.45 | **26.9**, of 23.3 allowed | 5.0 | 1.29 |
+| Catalog silent for 60 s | 0.54 | **41** after its return, of 10 allowed | | 1.22 |
+
+The stall does not grow. The rest is held up by bytes, since five shards at 90% have no room for waste.
+
+- The control itself sends 15% more than it stores, with a pause and a resize in 36 s. Of 202 packs 15 were hedged, and the assembler turned to second holders 14 times. A holder refuses a flush after 5 s without progress, which a sound pack can take on these links.
+- Two helpers joined while the catalog was away. Such a helper takes blocks but cannot open the store, so its packs waited for the catalog's return, and then had only the spare quarter of the links.
+- At first `sent` was measured from 20 s into the fault. A backlog made that 1.59, and going by the shards' growth made it 0.97, for runs that sent about 1.3 in all. It is now of the whole phase, which is exact, and stricter than the target.

@@ -1,10 +1,11 @@
-"""One machine's real ranks for the `links` and `cpu` scenarios: Python processes.
+"""One machine's real ranks for the `links`, `cpu` and `ill-store` scenarios: Python processes.
 
 Prints a line once they are ready, and reads the Unix time of the first burst from standard input. In the end
 each rank compares every cell that it sent with the store, and the figures are printed as JSON.
 """
 
 import argparse
+import contextlib
 import ctypes
 import dataclasses
 import json
@@ -18,7 +19,6 @@ from typing import Any
 import numpy as np
 import tidepool
 
-SIMULATION = "burst"
 BLOCK_BYTES = 8 << 20
 ERROR = 1e-3  # Of a field's range.
 
@@ -69,10 +69,13 @@ def rank(options: argparse.Namespace, fields: list[Source], local: int, parent: 
     first = number * mine.shape[0]
     blocks = mine.blocks(number, options.steps)
     with tidepool.connect(options.pool, encode=options.encode, uplink=options.uplink) as pool:
-        sim = pool.open(SIMULATION, run="1", fields={
-            field.name: field.declared(count) for field, count in zip(fields, counts) if count})
+        declared = {field.name: field.declared(count) for field, count in zip(fields, counts) if count}
+        sim = None if options.cold else pool.open(options.simulation, run="1", fields=declared)
         parent.send(None)
         start = parent.recv()
+        if sim is None:
+            time.sleep(max(0, start - time.time()))
+            sim = pool.open(options.simulation, run="1", fields=declared)
         stalls = []
         cpu_before = time.process_time()
         for step, block in enumerate(blocks):
@@ -83,13 +86,38 @@ def rank(options: argparse.Namespace, fields: list[Source], local: int, parent: 
             stalls.append(time.time() - due)
         cpu_s = time.process_time() - cpu_before
         parent.recv()
-    run = tidepool.results(options.pool)[SIMULATION]
+    run = tidepool.results(options.results or options.pool)[options.simulation]
+    unreadable = set()
     for step, block in enumerate(blocks):
-        stored = run[step][mine.name].read(slice(first, first + len(block)), threads=1)
+        try:
+            stored = run[step][mine.name].read(slice(first, first + len(block)), threads=1)
+        except tidepool.Error:
+            if not options.ill_store:
+                raise
+            unreadable.add(step)
+            continue
         for got, sent in zip(stored, block, strict=True):
             if not (abs(np.subtract(got, sent, dtype="float64")) <= mine.error).all():
                 sys.exit(f"block {number} of {mine.name} is wrong in step {step}")
-    parent.send((stalls, cpu_s, sum(block.nbytes for block in blocks)))
+    parent.send((stalls, cpu_s, sum(block.nbytes for block in blocks), unreadable))
+
+
+def watch(options: argparse.Namespace) -> tuple[list[float], int]:
+    """When each step was first seen, and the bytes of all."""
+    run, visible, stored = None, list[float](), 0
+    while len(visible) < options.steps:
+        if len(multiprocessing.active_children()) < options.ranks:
+            sys.exit("a rank has failed")
+        time.sleep(0.1 if options.ill_store else 0.02)
+        with contextlib.suppress(*[tidepool.Error] * options.ill_store):
+            if run is None:
+                run = tidepool.results(options.results or options.pool).wait(options.simulation)
+            steps = run.steps()
+            now = time.time()
+            for step in steps[len(visible):]:
+                stored += sum(field.stored_bytes for field in run[step].values())
+                visible.append(now)
+    return visible, stored
 
 
 def main() -> None:
@@ -102,8 +130,16 @@ def main() -> None:
     parser.add_argument("--field-library", help="makes the generator's turbulence, if there are none")
     parser.add_argument("--encode", default="auto")
     parser.add_argument("--uplink", default="shared")
+    parser.add_argument("--simulation", default="burst")
+    parser.add_argument("--results", help="where to read, if not through `pool`")
+    parser.add_argument("--tighter", type=float, default=1, help="divides the error bound")
+    parser.add_argument("--cold", action="store_true", help="open the run only when its first step is due")
+    parser.add_argument("--ill-store", action="store_true",
+                        help="print a line once all is visible and wait for one, and list unreadable steps")
     options = parser.parse_args()
     fields = sources(options)
+    for field in fields:
+        field.error /= options.tighter
     pipes = []
     for local in range(options.ranks):
         ours, theirs = multiprocessing.Pipe()
@@ -115,20 +151,16 @@ def main() -> None:
     start = float(input("ready\n"))
     for pipe in pipes:
         pipe.send(start)
-    run = tidepool.results(options.pool)[SIMULATION]
-    visible: list[float] = []
-    while len(visible) < options.steps:
-        if len(multiprocessing.active_children()) < options.ranks:
-            sys.exit("a rank has failed")
-        time.sleep(0.02)
-        visible += [time.time()] * (len(run.steps()) - len(visible))
+    visible, stored = watch(options)
+    if options.ill_store:
+        input("visible\n")
     for pipe in pipes:
         pipe.send(None)
-    waits, cpu_s, raw_bytes = zip(*(pipe.recv() for pipe in pipes))
+    waits, cpu_s, raw_bytes, unreadable = zip(*(pipe.recv() for pipe in pipes))
     stalls = [max(step) for step in zip(*waits)]
-    stored = sum(field.stored_bytes for step in run.steps() for field in run[step].values())
     print(json.dumps({"stalls": stalls, "visible": visible, "compressed_bytes": stored,
-                      "raw_bytes": sum(raw_bytes), "ranks_cpu_s": sum(cpu_s)}))
+                      "raw_bytes": sum(raw_bytes), "ranks_cpu_s": sum(cpu_s),
+                      "unreadable": sorted(set().union(*unreadable))}))
 
 
 if __name__ == "__main__":

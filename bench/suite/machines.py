@@ -5,7 +5,7 @@ import json
 import secrets
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from harness.service import RunFailed, Service, adopted_service
@@ -22,6 +22,7 @@ class Machine:
     """A namespace with no name and no route out. It goes with its last process."""
 
     def __init__(self, number: int) -> None:
+        self.port = f"port{number}"  # Of the switch.
         self.address = f"192.0.2.{number + 1}"
         self.holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"],
                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE)
@@ -38,11 +39,11 @@ class Machine:
         self.run("ip link set dev lo up")
 
     def cap(self, device: str, mbit_s: float) -> None:
-        self.run(f"tc qdisc add dev {device} root tbf rate {mbit_s}mbit burst 256kb latency 20ms")
+        self.run(f"tc qdisc replace dev {device} root tbf rate {mbit_s}mbit burst 256kb latency 20ms")
 
-    def sent_bytes(self) -> int:
+    def sent_bytes(self, device: str = "wire") -> int:
         """Headers and resent packets included."""
-        return int(json.loads(self.run("tc -json -statistics qdisc show dev wire"))[0]["bytes"])
+        return int(json.loads(self.run(f"tc -json -statistics qdisc show dev {device}"))[0]["bytes"])
 
 
 class Cluster:
@@ -55,6 +56,7 @@ class Cluster:
         self.cores = pinned(setting.service_cores)
         self.environment = ["env"]  # Put before a command that uses the store.
         self.helpers: list[subprocess.Popen[bytes]] = []
+        self.helper_options: Sequence[str] = ()
         self.switch = Machine(0)
         self.machines = [self.switch]
         self.switch.run("ip link add name switch address 02:00:00:00:00:01 type bridge")
@@ -63,7 +65,8 @@ class Cluster:
 
     def add_machine(self, speed: float = 1) -> Machine:
         """Its link has this share of the usual rate."""
-        machine, port = Machine(len(self.machines)), f"port{len(self.machines)}"
+        machine = Machine(len(self.machines))
+        port = machine.port
         self.machines.append(machine)
         self.switch.run(f"ip link add name {port} type veth peer name wire netns {machine.holder.pid}")
         self.switch.run(f"ip link set dev {port} mtu 9000 master switch up")
@@ -83,7 +86,8 @@ class Cluster:
     def start_helper(self, machine: Machine) -> None:
         self.helpers.append(self.start(
             machine, self.pool.tidepool, "helper", self.pool.folder, "--dir", self.path(machine.address),
-            "--listen", f"{machine.address}:{HELPER_PORT}", "--domain", machine.address))
+            "--listen", f"{machine.address}:{HELPER_PORT}", "--domain", machine.address,
+            *self.helper_options))
 
     def cut_off(self, machine: Machine) -> None:
         self.switch.run(f"ip link set dev port{self.machines.index(machine)} nomaster")
@@ -112,15 +116,15 @@ class Cluster:
         self.await_server(f"http://{address}/minio/health/cluster")
         return f"s3://{BUCKET}/store?endpoint=http://{address}"
 
-    def start_pool(self, helpers: int, store: str) -> None:
+    def start_pool(self, helpers: int, store: str, *options: str) -> None:
         url = f"http://{self.switch.address}:2379"
         self.start(self.switch, "etcd", "--data-dir", self.path("etcd"), "--listen-client-urls", url,
                    "--advertise-client-urls", url)
         machines = [self.add_machine() for _ in range(helpers)]
         setting = [f"--failures={self.failures}"] if self.failures > 1 else []  # Earlier releases lack it.
-        offline = [] if store.startswith("s3:") else ["--offline"]  # A bucket must get its marker.
+        offline = [] if "s3://" in store else ["--offline"]  # A bucket must get its marker.
         self.await_server(f"{url}/health")
-        self.pool.run("init", *offline, *setting, "--etcd", url, "--store", store, "--seeds",
+        self.pool.run("init", *offline, *setting, "--etcd", url, "--store", store, *options, "--seeds",
                       ",".join(f"{machine.address}:{HELPER_PORT}" for machine in machines))
         for machine in machines:
             self.start_helper(machine)

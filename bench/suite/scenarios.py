@@ -7,8 +7,8 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
-from suite import (cpu, failures, handover, limits, links, many_fields, open_steps, parts, peak_faults,
-                   plugins, publishing, reads, step_limits, steps, steps_faults, users)
+from suite import (cpu, failures, handover, ill_store, limits, links, many_fields, open_steps, parts,
+                   peak_faults, plugins, publishing, reads, step_limits, steps, steps_faults, users)
 from suite.capped import capped_loopback
 from suite.derived import beside_a_burst, q_criterion
 from suite.peer import run_adios2
@@ -178,6 +178,9 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "selections-small-s3": partial(reads.selections, side=64, on_s3=True),
     },
     "plugins": plugins.SCENARIOS,
+    "stores": {"ill-store": ill_store.phases},
+    "ill-store-phases": {f"ill-store-{name}": partial(ill_store.phases, names=[name])
+                         for name in ill_store.PHASES},
     "windows": {
         "mean-small": partial(mean_over_time, side=16, blocks=1, steps=1000),
         "mean-large": partial(mean_over_time, side=128, blocks=32, steps=24),

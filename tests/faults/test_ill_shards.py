@@ -1,0 +1,122 @@
+"""One of a store's folders is ill, is lost or is replaced, under the usual load."""
+
+import errno
+import time
+
+import pytest
+
+from faults.history.reader import read_result
+from faults.history.record import Result
+from faults.history.workload import BRISK, Load
+from faults.rig.shim import Call
+
+ILL = 2
+EVERY_CALL = Call.ANY_FILE | Call.STAT
+ILLNESSES = {
+    "slow": (Call.WRITE | Call.SYNC, {"delay_s": 5}),
+    "full": (Call.WRITE | Call.NAME, {"error": errno.ENOSPC}),
+    "silent": (EVERY_CALL, {"delay_s": 600}),
+    "failing": (EVERY_CALL, {"error": errno.EIO}),
+}
+
+
+@pytest.fixture
+def shards(tmp_path):
+    """The first has the catalog."""
+    return [tmp_path / f"shard{number}" for number in range(4)]
+
+
+@pytest.fixture
+def drill(make_drill, shards):
+    for shard in shards:
+        shard.mkdir()
+        (shard / ".tidepool-store").touch()
+    return make_drill(store="shards://" + "|".join(map(str, shards)))
+
+
+def make_ill(helpers, folder, calls, **fault):
+    for helper in helpers:
+        helper.shim.set(calls, folder, **fault)
+
+
+def packs_on(shard):
+    return list(shard.rglob("*.pack"))
+
+
+@pytest.mark.parametrize("illness", ILLNESSES)
+def test_runs_go_on_and_begin_beside_an_ill_shard(drill, shards, illness):
+    site, (calls, fault) = drill.start_usual_load().site, ILLNESSES[illness]
+    make_ill(site.running(), shards[ILL], calls, **fault)
+    drill.await_progress()
+    drill.simulation(Load("newcomer", ranks=3, block_shape=(2, 16, 16), period_s=0.25)).spawn()
+    drill.start()
+    with site.in_role("assembler", "brisk").paused():
+        drill.await_progress()
+    drill.await_progress()
+    assert any(helper.shim.has_struck() for helper in site.running())
+    drill.finish()
+
+
+def test_whole_steps_and_their_indexes_go_to_other_shards(drill, shards):
+    site = drill.start_whole_steps().site
+    make_ill(site.running(), shards[ILL], Call.WRITE | Call.NAME, error=errno.ENOSPC)
+    drill.await_progress()
+    drill.await_progress()
+    drill.finish()
+
+
+def test_ranks_go_on_while_the_catalog_is_away(drill, shards):
+    site = drill.start_usual_load().site
+    make_ill(site.running(), shards[0], EVERY_CALL, error=errno.EIO)
+    time.sleep(1)
+    packs = sum(len(packs_on(shard)) for shard in shards[1:])
+    time.sleep(5)
+    assert sum(len(packs_on(shard)) for shard in shards[1:]) > packs
+    site.mend_files()
+    drill.await_progress()
+    drill.finish()
+
+
+def test_no_step_that_is_published_after_the_loss_of_a_shard_is_damaged(drill, shards):
+    """The straggler's steps have packs there, and are published only afterwards."""
+    site = drill.start_usual_load().site
+    _, brisk, lagging = drill.simulations
+    for _ in range(5):
+        drill.await_progress()
+    for simulation in drill.simulations:
+        simulation.watcher.stop()
+    shards[ILL].rename(shards[ILL].with_name("gone"))
+    for file in [file for file in shards[ILL].with_name("gone").rglob("*") if file.is_file()]:
+        file.unlink()
+    time.sleep(1)
+    first_sound = {simulation: len(simulation.watcher.run.steps()) for simulation in drill.simulations}
+    assert first_sound[lagging] == 0
+    last = {simulation: simulation.announce_end() for simulation in drill.simulations}
+    for simulation in drill.simulations:
+        simulation.watcher.run.wait(last[simulation], timeout=60)
+    site.run("shards", "forget", ILL)
+
+    def damaged(simulation):
+        results = {step: read_result(simulation.watcher.run, simulation.load, step)
+                   for step in range(last[simulation] + 1)}
+        return [step for step, result in results.items() if not isinstance(result, Result)]
+
+    for simulation in drill.simulations:
+        assert all(step < first_sound[simulation] for step in damaged(simulation))
+    report = site.run("fsck", check=False)
+    assert report.returncode != 0 and damaged(brisk)
+    named = [line for line in report.stdout.splitlines() if BRISK.name in line]
+    assert all(any(f"step {step} is damaged" in line for line in named) for step in damaged(brisk))
+    assert "lagging" not in report.stdout
+
+
+def test_a_shard_is_replaced_under_load_while_a_helper_is_killed(drill, shards, tmp_path):
+    site, added = drill.start_usual_load().site, tmp_path / "added"
+    site.run("shards", "add", added)
+    drill.await_burst()
+    site.in_role("holder", "brisk").kill()
+    site.run("shards", "retire", ILL)
+    shards[ILL].rename(tmp_path / "retired")
+    drill.await_progress()
+    drill.finish()
+    assert packs_on(added)
