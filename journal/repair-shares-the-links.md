@@ -50,6 +50,8 @@ With the last, a cut at 70% gave 9.7, 29.3 and 17.1 s. After write-back had lear
 | A kill at 50% | 9.9 s | 21.1 s | 16.2 s |
 | A cut at 70% | 10.5 s | 29.3 s | 18.4 s |
 
+With 19 domains, one kill at 50% added 2.1 s to a stall of 13.9 s, and 1.8 s to the time until the step was visible. That misses the aim, and was not traced.
+
 ## Wrong guesses
 
 - That packs are free, since they leave on the idle direction of the link. They fill its queue, credit and progress wait there, and senders fell to 60% of their pace.
