@@ -21,6 +21,9 @@ add_compile_options("$<$<COMPILE_LANGUAGE:CXX>:-fmacro-prefix-map=${PROJECT_SOUR
 
 # A fused multiply-add would let the decoder round differently from the encoder's check of the bound.
 add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wno-missing-field-initializers;-ffp-contract=off>")
+# GCC 12 can read the first byte of a Result's value as if it were the error's code, and so miss a write to it. See
+# journal/bugs/compiler-took-restarted-for-intact.md.
+add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-fno-strict-aliasing>")
 # GCC takes each file of a joined source for a header, where a coroutine with a local type would be suspect.
 add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>")
 

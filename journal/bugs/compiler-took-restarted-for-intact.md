@@ -9,8 +9,8 @@ It depends on what is inlined, and so on which files are compiled together. A sm
 |---|---|
 | `-fno-tree-sra` | Still wrong |
 | `-fno-ipa-modref` | Right, but this covers only calls |
-| `-fno-strict-aliasing` | Right. Chosen for `helper/ledger` |
+| `-fno-strict-aliasing` | Right. Chosen |
 
-Any `Result` in another module may be hit in the same way, and those do not have the flag yet. With it, GCC warns falsely in `publish/step_sum.cpp`, and the codec has not been timed. Earlier builds are not known to have been hit.
+Any `Result` may be hit in the same way, so all the C++ has the flag. Earlier builds are not known to have been hit.
 
 **Test.** Any sweep of `simulate --blackout` or `--restores` fails with such a build.
