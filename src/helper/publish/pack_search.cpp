@@ -73,7 +73,12 @@ Task<Result<>> PackSearch::look_everywhere(ShardCalls::Patience patience, std::s
 }
 
 Task<> PackSearch::list(ShardId shard, Inbox<News> news) {
-  Result<Listing> files = co_await shards_.list(shard, step_);
+  // Nothing is decided on a report, so it spares the look at the run's declaration.
+  Task<Result<Listing>> listing =
+      purpose_ == Purpose::kToReport
+          ? shards_.call(shard, list_on_shard, shard, layout::step_folder(step_.run, step_.step))
+          : shards_.list(shard, step_);
+  Result<Listing> files = co_await std::move(listing);
   if (files && files->empty() && shards_.has_several()) {
     const Result<> is_sound = co_await shards_.call(shard, check_shard, shard);
     if (!is_sound) files = fail(is_sound.error());
@@ -96,8 +101,10 @@ Task<> PackSearch::read(ShardId shard, Unread unread, Inbox<News> news) {
 }
 
 void PackSearch::start_reads() {
+  // A report has a budget of calls, and so reads nothing ahead.
+  const size_t most = purpose_ == Purpose::kToReport ? 1 : kIndexesAtOnce;
   for (auto& [shard, work] : work_) {
-    for (; !work.unread.empty() && work.calls < kIndexesAtOnce; work.unread.pop_front()) {
+    for (; !work.unread.empty() && work.calls < most; work.unread.pop_front()) {
       ++work.calls;
       calls_->spawn(read(shard, std::move(work.unread.front()), news_));
     }
