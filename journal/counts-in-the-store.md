@@ -38,3 +38,5 @@ No scheme refuses every such store. Let W be the last write, and let the store g
 What can be chosen is how much may be missing. That is now 10 s of a pool's own writes, and less would cost the requests above. A folder of release 0.3.1 noted nothing as it wrote, so at its store's location it takes any copy.
 
 The default is safe afterwards. Within 10 s the helper has counted in the store that went back, so the pool refuses the other one, and never goes on without those blocks. A run whose folder lacks a step that its ledger has published takes no job until `tidepool restore`.
+
+A second reading found no fault in that proof. It covers only the last write, though: the 10 s are a choice, and [shards have no counts at all](bugs/copy-of-a-shard-got-blocks.md).

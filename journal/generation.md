@@ -9,7 +9,7 @@ The guard was a guess: silence counted as a pause on some hosts, and for 20 s on
 
 A folder notes where it is: the host's name, its path, and its birth time or inode. A helper that finds it elsewhere does not listen, vote or touch the store. It waits for one of two things.
 
-- **A running helper vouches for it.** Helpers share a random *generation*, which each notes in its folder. It passes only between running helpers that have one etcd, and a moved folder never tells it. So a helper that knows it shows that this is the pool itself. One moved disk needs no operator.
+- **A running helper vouches for it.** Helpers share a random *generation*, which each notes in its folder. It passes only between running helpers that have one etcd, and a moved folder never tells it. So a helper that knows it shows that this is the pool itself. One moved disk needs no operator. A new helper that starts first draws another, so a folder keeps the last 64.
 - **`tidepool take-over`** lets in those that wait at that moment, through their own etcd. A local `up` does that itself if the store is inside the pool's folder, since such a copy shares nothing.
 
 A folder that is let in says so in `.pools/moves/`. The helper at its former place reads that within 10 s of reaching the store, and goes outside with its blocks.
@@ -44,3 +44,9 @@ A clone of whole machines has the same host names, paths and stamps, in a networ
 A pool must go on by itself after that, so the clone does. Only a lease in the store could tell it that the first pool has stopped acknowledging, but a pool must acknowledge while the store is down.
 The default is safe as far as it can be: a clone that reaches a member of the first pool refuses the run, and a step is published only once.
 The same holds for `take-over` while the first pool lives and cannot reach the store.
+
+## Still open
+
+That proof needs a first pool that is silent to the store too. One that only the clone cannot reach goes on raising its [counts](counts-in-the-store.md), so the store is not the same. Yet the clone takes its runs, and both save blocks.
+The clone takes a higher count for a sign of an old disk. It could keep off the store for two counting periods, and stay outside if the count rises meanwhile, which an old disk's never does. A clone that starts before the next count would have to notice later.
+The test is `test_a_clone_in_a_network_of_its_own_leaves_a_working_pool_its_run`.

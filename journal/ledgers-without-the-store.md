@@ -27,3 +27,4 @@ All members start from their disks, the store is down, and etcd has any backup.
 
 Their disks and etcd are the same in both. If they acknowledge a block of step 5 in the first, they do in the second, where it can never be published. Only the store can tell the two apart, so they answer BUSY until it is back.
 The second history needs a wrong `forget`, but today it costs only what the forgotten alone held. Going on would let it cost blocks that are acknowledged afterwards, to save a wait that needs two faults beyond the one that a pool bears.
+A second reading tried the folders' [places](generation.md), which now keep a copy outside. They do not help: the first pool's folders have not moved, and after a `take-over` of the copy only the store says so.

@@ -44,6 +44,7 @@ Forgetting a majority that lives, or whose successors live, where no listed help
 
 The store, etcd and every helper that runs are the same in both. In the first, `forget` must let the run go on, since nothing else ever can. So it goes on in the second, and takes other values for that block.
 The default is safe: without `forget` the ledger waits for ever, and no program of ours calls it. A step is still published only once.
+A second reading looked for a trace of D, E and F. The store was down, etcd has gone back, and only the ranks saw them, which may have ended. No hook or example calls `forget` either.
 
 ## A ledger with only a quorum
 

@@ -48,9 +48,9 @@ def move_to_another_disk(folder):
 
 
 def await_generations(pool):
-    """The note ends with the generation, an empty text and false."""
+    """The note ends with the generations, an empty list and false."""
     def has_one(name):
-        return not (pool.dir / name / "place").read_bytes().endswith(b"\x00\xa0\xc2")
+        return not (pool.dir / name / "place").read_bytes().endswith(b"\x90\x90\xc2")
     wait_until(lambda: all(map(has_one, SEEDS)), what="each folder to note the generation")
 
 
@@ -102,6 +102,56 @@ def test_one_moved_folder_needs_no_operator(cluster):  # noqa: F811
     cluster.kill()
     assert_goes_on(cluster)
     assert log_of(cluster, "s1").count(MOVED) == 1
+
+
+def test_nor_if_a_new_helper_is_the_first_to_start(cluster):  # noqa: F811
+    cluster.start(*SEEDS)
+    save(open_run(cluster.file, run="r"), 0, [0, 1])
+    await_generations(cluster)
+    cluster.restore(None)  # So that no lease of theirs is left.
+    move_to_another_disk(cluster.dir / "s1")
+    notes = {name: (cluster.dir / name / "place").read_bytes() for name in ("s2", "s3")}
+    cluster.start("new")
+    cluster.start(*notes)
+    wait_until(lambda: all((cluster.dir / name / "place").read_bytes() != notes[name] for name in notes),
+               what="them to note the newcomer's generation")
+    cluster.start("s1")
+    save(open_run(cluster.file, run="r"), 0, [2, 3])
+    assert_published(cluster.store, [0])
+
+
+def test_a_restored_store_does_not_make_an_earlier_move_pass_for_a_copy(cluster, tmp_path):  # noqa: F811
+    def told():
+        return [file.read_text() for file in cluster.store.glob(".pools/moves/[!.]*")]
+
+    def move():
+        before = told()
+        cluster.signal(signal.SIGKILL, "s1")
+        cluster.processes["s1"].wait()
+        move_to_another_disk(cluster.dir / "s1")
+        cluster.start("s1")
+        wait_until(lambda: told() != before, what="the store to hear of the move")
+        wait_until(lambda: (cluster.dir / "s1" / "place").read_bytes().endswith(b"\xc3"), what="its note")
+
+    cluster.start(*SEEDS)
+    save(open_run(cluster.file, run="r"), 0, [0, 1])
+    await_generations(cluster)
+    wait_until((cluster.dir / "s1" / "count").exists)
+    move()
+    cluster.signal(signal.SIGSTOP, *SEEDS)
+    backup = shutil.copytree(cluster.store, tmp_path / "backup")
+    cluster.signal(signal.SIGCONT, *SEEDS)
+    move()
+    last = told()
+    cluster.kill()
+    shutil.rmtree(cluster.store)
+    backup.rename(cluster.store)
+    cluster.run("take-over")
+    cluster.spawn(*SEEDS)
+    wait_until(lambda: told() == last, what="the store to hear of the last move again")
+    save(open_run(cluster.file, run="r"), 0, [2, 3])
+    assert_published(cluster.store, [0])
+    assert "has taken its place" not in log_of(cluster, "s1")
 
 
 def test_a_pool_that_wakes_after_a_take_over_stops_and_keeps_its_blocks(cluster, copy):  # noqa: F811

@@ -8,6 +8,7 @@ import subprocess
 import time
 
 import numpy as np
+import pytest
 
 import tidepool
 from support.build import TIDEPOOL
@@ -40,6 +41,21 @@ def test_a_helper_that_has_a_copy_of_the_store_is_refused(make_pool, tmp_path):
     assert "is not the one that the pool's running helpers use" in done.stderr
     assert len(pool.status()["helpers"]) == 3
     assert files_in(copy) == before
+
+
+@pytest.mark.parametrize("is_copy", [True, False])
+def test_a_helper_that_has_a_shard_elsewhere_joins_unless_that_is_a_copy(make_pool, tmp_path, is_copy):
+    first, second, elsewhere = (tmp_path / name for name in ("first", "second", "elsewhere"))
+    pool = make_pool(3, "--store", f"shards://{first}|{second}")
+    if is_copy:
+        shutil.copytree(second, elsewhere, ignore=IN_FLUX)
+    else:
+        elsewhere.symlink_to(second)
+    command = helper_command(pool, f"shards://{first}|{elsewhere}", tmp_path)
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as helper:
+        verdict = next(line for line in helper.stderr if re.search("serving as|is not the one", line))
+        helper.kill()
+    assert ("serving as" in verdict) != is_copy
 
 
 def test_a_running_pool_takes_a_new_store_at_its_stores_path_for_an_outage(make_pool):

@@ -40,7 +40,7 @@ struct Home {
   Etcd* etcd;
   Disk records;
   Disk votes;
-  uint64_t noted_generation = 0;
+  Generations noted_generations;
   std::list<Life> lives;
   std::unique_ptr<MovedFolder> waiter;
   std::unique_ptr<Helper> helper;
@@ -117,8 +117,8 @@ class TakeOver {
         home.config,
         HelperEnv{life.process, life.network, life.kv, life.workers, life.workers, life.records, life.votes});
     home.generation =
-        std::make_unique<Generation>(home.helper->node(), home.noted_generation,
-                                     [&home](uint64_t heard) { home.noted_generation = heard; });
+        std::make_unique<Generation>(home.helper->node(), home.noted_generations,
+                                     [&home](const Generations& heard) { home.noted_generations = heard; });
     return home;
   }
 
@@ -135,15 +135,15 @@ class TakeOver {
     Home& home = add(etcd, &original);
     scheduler_.trace("{} waits at {}", home.config.id, home.config.address);
     Home::Life& life = home.lives.emplace_back(world, home);
-    const auto let_in = [this, &home](uint64_t generation) {
-      loop_.post([this, &home, generation] {
+    const auto let_in = [this, &home](const Generations& generations) {
+      loop_.post([this, &home, generations] {
         end(home);
-        home.noted_generation = generation;
+        home.noted_generations = generations;
         start(home);
       });
     };
     home.waiter = std::make_unique<MovedFolder>(life.process, life.network, life.kv,
-                                                original.noted_generation, home.config.id, let_in);
+                                                original.noted_generations, home.config.id, let_in);
     return home;
   }
 
@@ -196,8 +196,9 @@ class TakeOver {
   Task<> await_serving(const Homes& pool) {
     return await("moved_folder_joins_its_pool", [pool] {
       return std::ranges::all_of(pool, [&](const Home* home) {
-        return home->helper && home->helper->serving() && home->noted_generation != 0 &&
-               home->noted_generation == pool.front()->noted_generation;
+        return home->helper && home->helper->serving() &&
+               std::ranges::find_first_of(home->noted_generations, pool.front()->noted_generations) !=
+                   home->noted_generations.end();
       });
     });
   }

@@ -9,11 +9,12 @@ constexpr Duration kPatienceForGeneration = 1s;
 constexpr Duration kFirstGenerationPause = 100ms;
 constexpr Duration kLongestGenerationPause = 5s;
 constexpr Duration kMovedFolderPause = 500ms;
+constexpr size_t kMostGenerations = 64;
 
 }  // namespace
 
-Generation::Generation(Node& node, uint64_t known, std::function<void(uint64_t)> note)
-    : node_(node), generation_(known), note_(std::move(note)), changed_(node.loop) {
+Generation::Generation(Node& node, Generations known, std::function<void(Generations)> note)
+    : node_(node), known_(std::move(known)), note_(std::move(note)), changed_(node.loop) {
   node_.serve(this, &Generation::on_question);
   node_.directory.observe([this] {
     if (node_.directory.helpers_changed()) changed_.ring();
@@ -21,8 +22,13 @@ Generation::Generation(Node& node, uint64_t known, std::function<void(uint64_t)>
   scope_.spawn(follow_oldest());
 }
 
-void Generation::take(uint64_t generation) {
-  if (std::exchange(generation_, generation) != generation) note_(generation);
+void Generation::take(const Generations& heard) {
+  const Generations before = known_;
+  for (const uint64_t generation : heard) {
+    if (std::ranges::count(known_, generation) == 0) known_.push_back(generation);
+  }
+  if (known_.size() > kMostGenerations) known_.erase(known_.begin(), known_.end() - kMostGenerations);
+  if (known_ != before) note_(known_);
 }
 
 Task<> Generation::follow_oldest() {
@@ -35,15 +41,16 @@ Task<> Generation::follow_oldest() {
       continue;
     }
     const Identity oldest = directory.by_age().front()->identity;
-    uint64_t generation = generation_ != 0 ? generation_ : node_.loop.random() | 1;
+    Generations heard = known_;
+    if (heard.empty()) heard.push_back(node_.loop.random());
     if (!node_.is_oldest()) {
-      const Inbox<Answer<uint64_t>> answers(node_.loop);
+      const Inbox<Answer<Generations>> answers(node_.loop);
       node_.ask(oldest.address, AskGeneration{node_.self.incarnation}, kPatienceForGeneration, answers);
-      const Answer<uint64_t> answer = co_await answers;
-      generation = answer.result.value_or(0);
+      const Answer<Generations> answer = co_await answers;
+      heard = answer.result.value_or(Generations());
     }
-    if (generation != 0) {
-      take(generation);
+    if (!heard.empty()) {
+      take(heard);
       followed = oldest.incarnation;
       pause = kFirstGenerationPause;
       continue;
@@ -55,22 +62,22 @@ Task<> Generation::follow_oldest() {
 
 void Generation::on_question(const AskGeneration& question, const Caller& caller) {
   if (question.has_moved) return scope_.spawn(answer_moved(question.asker, caller));
-  caller.reply(node_.directory.has_listed(question.asker) ? generation_ : uint64_t{0});
+  caller.reply(node_.directory.has_listed(question.asker) ? known_ : Generations());
 }
 
 Task<> Generation::answer_moved(Incarnation asker, Caller caller) {
   const KvTransaction absent{.unchanged = {{keys::moved(asker), 0}}};
   const Result<KvOutcome> outcome = co_await node_.transact(absent);
   const bool has_same_etcd = outcome && !outcome->won;
-  caller.reply(has_same_etcd ? generation_ : uint64_t{0});
+  caller.reply(has_same_etcd ? known_ : Generations());
 }
 
-MovedFolder::MovedFolder(Loop& loop, Network& network, Kv& kv, uint64_t generation, const std::string& label,
-                         std::function<void(uint64_t)> let_in)
+MovedFolder::MovedFolder(Loop& loop, Network& network, Kv& kv, Generations known, const std::string& label,
+                         std::function<void(Generations)> let_in)
     : loop_(loop), kv_(kv), self_(Incarnation{loop.random()}), rpc_(loop, network) {
   kv_.hold(keys::moved(self_), label);
   kv_.watch(std::string(keys::kWatched), [this](const KvUpdate& update) { directory_.apply(update); });
-  scope_.spawn(wait(generation, std::move(let_in)));
+  scope_.spawn(wait(std::move(known), std::move(let_in)));
 }
 
 Inbox<Result<KvOutcome>> MovedFolder::transact(KvTransaction transaction) {
@@ -80,19 +87,19 @@ Inbox<Result<KvOutcome>> MovedFolder::transact(KvTransaction transaction) {
   return outcome;
 }
 
-Task<> MovedFolder::wait(uint64_t generation, std::function<void(uint64_t)> let_in) {
+Task<> MovedFolder::wait(Generations known, std::function<void(Generations)> let_in) {
   for (;; co_await sleep(loop_, jittered(loop_, kMovedFolderPause))) {
     const bool has_operators_word = co_await is_taken_over();
     if (has_operators_word) {
-      generation = 0;
+      known.clear();
       break;
     }
-    const uint64_t told = co_await ask_any_helper();
-    if (told != 0 && told == generation) break;
+    const Generations told = co_await ask_any_helper();
+    if (std::ranges::find_first_of(told, known) != told.end()) break;
   }
   const KvTransaction removal{.deletes = {keys::moved(self_), keys::taken_over(keys::moved(self_))}};
   co_await transact(removal);
-  let_in(generation);
+  let_in(std::move(known));
 }
 
 Task<bool> MovedFolder::is_taken_over() {
@@ -101,16 +108,16 @@ Task<bool> MovedFolder::is_taken_over() {
   co_return outcome && !outcome->won;
 }
 
-Task<uint64_t> MovedFolder::ask_any_helper() {
+Task<Generations> MovedFolder::ask_any_helper() {
   const std::vector<const HelperEntry*>& active = directory_.ring();
-  if (active.empty()) co_return 0;
+  if (active.empty()) co_return Generations();
   const LinkId link = peers_.link(active[loop_.random() % active.size()]->identity.address);
-  const Inbox<Result<uint64_t>> answers(loop_);
+  const Inbox<Result<Generations>> answers(loop_);
   rpc_.call(link, AskGeneration{self_, true}, {.patience = kPatienceForGeneration},
-            [answers](Result<uint64_t> answer) { answers.push(std::move(answer)); });
-  const Result<uint64_t> answer = co_await answers;
+            [answers](Result<Generations> answer) { answers.push(std::move(answer)); });
+  const Result<Generations> answer = co_await answers;
   if (!answer) peers_.reset(link);
-  co_return answer.value_or(0);
+  co_return answer.value_or(Generations());
 }
 
 }  // namespace tp

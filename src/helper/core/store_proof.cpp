@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/store/identity.hpp"
+#include "common/store/shards.hpp"
 #include "helper/ledger/look_up.hpp"
 
 namespace tp {
@@ -28,23 +29,36 @@ bool shows_an_end(const Error& error) {
 }
 
 // Always a new name in a folder that exists, so that no cache can say that it is absent.
-std::string key_of(uint64_t file) { return fmt::format(".probe-{:016x}", file); }
+std::string key_of(ProofFile file) { return fmt::format(".probe-{:016x}", file.number); }
 
-// Its table ties the shards to it, and one of those may be away.
 Store& catalog_of(Store& store) { return *store.parts().front(); }
 
-Result<> remove_file(Store& store, uint64_t file) { return catalog_of(store).remove(key_of(file)); }
-
-Result<uint64_t> leave_file(Store& store, uint64_t file) {
-  return catalog_of(store).put(key_of(file), {}).and_then([&] { return hash_store_id(store); });
+template <class Work>
+Result<> wherever(Store& store, ProofFile file, const Work& work) {
+  if (!file.is_on_every_shard) return work(catalog_of(store));
+  // Both helpers must go by the same table.
+  Result<> done = read_shards(store).map([](const std::vector<ShardInfo>& /*table*/) {});
+  for (Store* part : store.parts()) done = done.and_then([&] { return work(*part); });
+  return done;
 }
 
-Result<> find_file(Store& store, uint64_t file) {
-  return catalog_of(store).read_all(key_of(file)).map([](const Buffer& /*empty*/) {});
+Result<> remove_file(Store& store, ProofFile file) {
+  return wherever(store, file, [&](Store& part) { return part.remove(key_of(file)); });
+}
+
+Result<uint64_t> leave_file(Store& store, ProofFile file) {
+  const auto leave = [&](Store& part) { return part.put(key_of(file), {}); };
+  return wherever(store, file, leave).and_then([&] { return hash_store_id(store); });
+}
+
+Result<> find_file(Store& store, ProofFile file) {
+  return wherever(store, file, [&](Store& part) {
+    return part.read_all(key_of(file)).map([](const Buffer& /*empty*/) {});
+  });
 }
 
 // With contents, as in a helper's check at its start: a full file system takes an empty file.
-Result<> try_file(Store& store, uint64_t file) {
+Result<> try_file(Store& store, ProofFile file) {
   const Result<> left = catalog_of(store).put(key_of(file), {Buffer(std::string("1"))});
   const Result<> removed = remove_file(store, file);
   return left ? removed : left;
@@ -126,6 +140,11 @@ bool StoreProof::has_larger_group() const {
   return ever_proved_ && lead > 0;
 }
 
+bool StoreProof::may_have_other_shards() const {
+  const std::string& anchors = node_.directory.anchor().store_location;
+  return location_.starts_with("shards://") && !anchors.empty() && anchors != location_;
+}
+
 // A fellow needs about as long to find a file as this helper did to write it.
 Duration StoreProof::allowing_for_store(Duration patience) const { return patience + 2 * write_time_; }
 
@@ -138,7 +157,7 @@ bool StoreProof::may_become_anchor() const {
 }
 
 template <class T>
-Inbox<Result<T>> StoreProof::in_store(Result<T> (*work)(Store&, uint64_t), uint64_t file) {
+Inbox<Result<T>> StoreProof::in_store(Result<T> (*work)(Store&, ProofFile), ProofFile file) {
   const Inbox<Result<T>> outcome(node_.loop);
   offload(
       workers_.unheld(), Lane::kProof,
@@ -183,7 +202,7 @@ Task<> StoreProof::part_from(Identity stranger, Revision anchored) {
 }
 
 Task<> StoreProof::try_for_askers() {
-  const Result<> tried = co_await in_store(try_file, node_.loop.random());
+  const Result<> tried = co_await in_store(try_file, {node_.loop.random()});
   for (const Caller& asker : std::exchange(askers_, {}))
     asker.reply(tried ? FindProof::Reply::kFound : FindProof::Reply::kStoreFails);
 }
@@ -206,11 +225,15 @@ Task<> StoreProof::keep_proved() {
 }
 
 Task<> StoreProof::attempt() {
-  const uint64_t file = node_.loop.random();
+  const ProofFile file{node_.loop.random(), may_have_other_shards()};
   const Result<> left = co_await write(file);
   workers_.gate().set_trouble(left ? "" : left.error().message);
   const HelperEntry anchor = node_.directory.anchor();
   Verdict verdict;
+  if (left && !file.is_on_every_shard && may_have_other_shards()) {  // The anchor has changed meanwhile.
+    in_store(remove_file, file);
+    co_return;
+  }
   if (left) verdict = co_await show(file);
   const Inbox<Result<>> removal = in_store(remove_file, file);
   if (!left) {
@@ -240,7 +263,7 @@ Task<> StoreProof::attempt() {
   }
 }
 
-Task<Result<>> StoreProof::write(uint64_t file) {
+Task<Result<>> StoreProof::write(ProofFile file) {
   const Instant began = node_.loop.now();
   const Inbox<Result<uint64_t>> writing = in_store(leave_file, file);
   for (;;) {
@@ -303,7 +326,7 @@ std::vector<Identity> StoreProof::ask_some(FindProof request, Duration patience,
 }
 
 // Asks a few at a time, and goes on to others at once only while they turn out to have ended.
-Task<StoreProof::Verdict> StoreProof::show(uint64_t file) {
+Task<StoreProof::Verdict> StoreProof::show(ProofFile file) {
   const Revision anchored = node_.directory.anchor().modified;
   Verdict verdict;
   for (bool all_closed = true; all_closed && node_.directory.anchor().modified == anchored;) {
@@ -363,7 +386,8 @@ Task<> StoreProof::become_anchor(Revision replaced) {
     co_return;
   }
   const std::string key = keys::anchor();
-  const HelperEntry own{.identity = node_.self, .wire_version = kWireVersion, .store = store_};
+  const HelperEntry own{
+      .identity = node_.self, .wire_version = kWireVersion, .store = store_, .store_location = location_};
   const KvTransaction change{.unchanged = {{key, replaced}}, .puts = {{key, serialize(own)}}};
   const Result<KvOutcome> outcome = co_await node_.transact(change);
   if (outcome && outcome->won && ever_proved_) node_.count("store_anchor_taken_over");

@@ -2,6 +2,9 @@
 // the anchor, names itself in etcd. Any other writes a new file, which the anchor or a helper that has done
 // the same must find. Until then its gate is shut. When the anchor changes, all begin again. Its
 // entry outlasts it, and only a helper whose store has the same id can follow it.
+//
+// A shard may be away, so the file goes only to the catalog. But a helper that knows the store by another
+// location than the anchor may have the former place of a shard that was moved, so it writes to all.
 #pragma once
 
 #include "helper/core/store_gate.hpp"
@@ -9,11 +12,17 @@
 
 namespace tp {
 
+struct ProofFile {
+  uint64_t number = 0;
+  bool is_on_every_shard = false;
+  MSGPACK_DEFINE(number, is_on_every_shard)
+};
+
 struct FindProof {
   static constexpr uint16_t kType = 100;
   enum class Reply : uint8_t { kFound, kMissing, kStoreFails, kHasNoLease };
   Incarnation to{};
-  uint64_t file = 0;
+  ProofFile file{};
   bool is_own = false;  // The helper writes a file itself, to show whether its store works.
   Incarnation from{};
   MSGPACK_DEFINE(to, file, is_own, from)
@@ -57,15 +66,16 @@ class StoreProof {
   [[nodiscard]] Duration allowing_for_store(Duration patience) const;
   [[nodiscard]] bool may_become_anchor() const;
   [[nodiscard]] bool has_larger_group() const;
+  [[nodiscard]] bool may_have_other_shards() const;
   void update();
   Task<> keep_proved();
   Task<> attempt();
-  Task<Result<>> write(uint64_t file);
+  Task<Result<>> write(ProofFile file);
   Task<> join_if_all_fail(Error trouble);
   Task<bool> works_for_a_fellow(Duration patience);
   Task<> compare_with_fellows();
   std::vector<Identity> ask_some(FindProof request, Duration patience, const Answers& answers);
-  Task<Verdict> show(uint64_t file);
+  Task<Verdict> show(ProofFile file);
   [[nodiscard]] std::optional<std::string> objection_to_store() const;
   Task<> become_anchor(Revision replaced);
   void note_missing(const Identity& fellow);
@@ -74,7 +84,7 @@ class StoreProof {
   Task<> part_from(Identity stranger, Revision anchored);
   Task<> try_for_askers();
   template <class T>
-  Inbox<Result<T>> in_store(Result<T> (*work)(Store&, uint64_t), uint64_t file);
+  Inbox<Result<T>> in_store(Result<T> (*work)(Store&, ProofFile), ProofFile file);
 
   Node& node_;
   HeldWorkers& workers_;

@@ -168,10 +168,10 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, LateStore& store, co
                FolderWrites& writes) {
   Helper helper(config, env);
   Revocations revocations(helper.node(), env.network, store, config.dir, writes);
-  const Generation generation(helper.node(), read_place(config.dir).value_or(FolderPlace()).generation,
-                              [&](uint64_t heard) {
+  const Generation generation(helper.node(), read_place(config.dir).value_or(FolderPlace()).generations,
+                              [&](const Generations& heard) {
                                 writes.begin([dir = config.dir, heard] {
-                                  if (const Result<> kept = note_generation(dir, heard); !kept)
+                                  if (const Result<> kept = note_generations(dir, heard); !kept)
                                     spdlog::warn(kept.error().message);
                                 });
                               });

@@ -32,12 +32,12 @@ Result<> wait_if_moved(const PoolFile& pool, const std::filesystem::path& folder
   const std::unique_ptr<EventLoop> loop = EventLoop::create();
   const std::unique_ptr<Network> network = loop->client_network(pool.credentials);
   const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
-  std::optional<uint64_t> generation;
-  const MovedFolder waiter(*loop, *network, *kv, former->generation, id, [&](uint64_t let_in_with) {
-    generation = let_in_with;
+  std::optional<Generations> generations;
+  const MovedFolder waiter(*loop, *network, *kv, former->generations, id, [&](Generations let_in_with) {
+    generations = std::move(let_in_with);
     loop->stop();
   });
-  while (!generation) {
+  while (!generations) {
     if (StopSignals::arrives_within(0s)) {
       return fail(Code::kUnavailable, "stopped before it could join, and so not drained. Keep {}",
                   folder.string());
@@ -45,7 +45,7 @@ Result<> wait_if_moved(const PoolFile& pool, const std::filesystem::path& folder
     loop->at(loop->now() + 100ms, [&] { loop->stop(); });
     loop->run();
   }
-  return accept_new_place(folder, *generation);
+  return accept_new_place(folder, *generations);
 }
 
 }  // namespace tp

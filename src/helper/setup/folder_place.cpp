@@ -60,9 +60,15 @@ Result<> note_path(const fs::path& folder) {
   return change_place(folder, [&](FolderPlace& place) { place.path = folder; });
 }
 
-Result<> accept_new_place(const fs::path& folder, uint64_t generation) {
+Result<> accept_new_place(const fs::path& folder, const std::vector<uint64_t>& generations) {
+  constexpr size_t kMostMoves = 256;
+  Result<FolderPlace> former = read_place(folder);
+  if (!former) return fail(former.error());
+  std::vector<std::string>& moves = former->moves;
+  if (moves.size() >= kMostMoves) moves.erase(moves.begin());
+  moves.push_back(random_name());
   return stamp_of(folder).and_then([&](FileStamp stamp) {
-    return write_note(folder, FolderPlace{host_name(), folder, stamp, generation, random_name()});
+    return write_note(folder, FolderPlace{host_name(), folder, stamp, generations, moves});
   });
 }
 
@@ -75,8 +81,8 @@ Result<FolderPlace> read_place(const fs::path& folder) {
       [](const std::optional<FolderPlace>& place) { return place.value_or(FolderPlace()); });
 }
 
-Result<> note_generation(const fs::path& folder, uint64_t generation) {
-  return change_place(folder, [&](FolderPlace& place) { place.generation = generation; });
+Result<> note_generations(const fs::path& folder, const std::vector<uint64_t>& generations) {
+  return change_place(folder, [&](FolderPlace& place) { place.generations = generations; });
 }
 
 Result<> note_move_is_told(const fs::path& folder) {

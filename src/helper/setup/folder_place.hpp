@@ -13,10 +13,10 @@ struct FolderPlace {
   std::string host;  // Empty once a copy of the folder has taken its place.
   std::string path;
   FileStamp stamp;
-  uint64_t generation = 0;    // Of its pool, or 0 until it has heard of one.
-  std::string move;           // Drawn when it was last let in at a new place.
-  bool is_move_told = false;  // To the store.
-  MSGPACK_DEFINE(host, path, stamp, generation, move, is_move_told)
+  std::vector<uint64_t> generations;  // Those of its pool that it has heard of.
+  std::vector<std::string> moves;     // One is drawn whenever it is let in at a new place.
+  bool is_move_told = false;          // The last, to the store.
+  MSGPACK_DEFINE(host, path, stamp, generations, moves, is_move_told)
 };
 
 std::string host_name();
@@ -27,13 +27,13 @@ Result<> note_place(const std::filesystem::path& folder);
 Result<std::optional<FolderPlace>> find_former_place(const std::filesystem::path& folder);
 // For a folder that is in its place, perhaps under a new name.
 Result<> note_path(const std::filesystem::path& folder);
-// For a folder that has been let in. With a take-over, its `generation` is 0.
-Result<> accept_new_place(const std::filesystem::path& folder, uint64_t generation);
+// For a folder that has been let in. With a take-over, it has no `generations`.
+Result<> accept_new_place(const std::filesystem::path& folder, const std::vector<uint64_t>& generations);
 // From then on it counts as moved, and only a take-over lets it in.
 Result<> give_up_place(const std::filesystem::path& folder);
 
 Result<FolderPlace> read_place(const std::filesystem::path& folder);
-Result<> note_generation(const std::filesystem::path& folder, uint64_t generation);
+Result<> note_generations(const std::filesystem::path& folder, const std::vector<uint64_t>& generations);
 Result<> note_move_is_told(const std::filesystem::path& folder);
 
 }  // namespace tp

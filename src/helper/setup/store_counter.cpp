@@ -215,14 +215,17 @@ Result<bool> is_replaced_by_a_copy(const fs::path& folder, Store& store) {
   if (!place) return fail(place.error());
   if (place->host.empty()) return false;
   const std::string key = ".pools/moves/" + noted->name;
-  if (!place->move.empty() && !place->is_move_told) {
-    return store.put(key, {Buffer(std::string(place->move))})
-        .and_then([&] { return note_move_is_told(folder); })
-        .map([] { return false; });
+  const std::vector<std::string>& own = place->moves;
+  if (own.empty() || place->is_move_told) {
+    const Result<Buffer> last = store.read_all(key);
+    if (!last && last.error().code != Code::kNotFound) return fail(last.error());
+    if (last && std::ranges::count(own, last->text()) == 0) return true;
+    // A store that was restored may have an earlier one of its own moves, or none.
+    if (own.empty() || (last && last->text() == own.back())) return false;
   }
-  const Result<Buffer> last = store.read_all(key);
-  if (!last && last.error().code == Code::kNotFound) return false;
-  return last.map([&](const Buffer& move) { return move.text() != place->move; });
+  return store.put(key, {Buffer(std::string(own.back()))})
+      .and_then([&] { return note_move_is_told(folder); })
+      .map([] { return false; });
 }
 
 Result<> check_marker_is_not_lost(Store& store) {

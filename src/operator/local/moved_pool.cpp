@@ -34,7 +34,7 @@ Result<> check_has_not_moved(const PoolFolder& folder) {
   const std::vector<fs::path> homes = folder.helper_folders();
   const auto can_vouch = [](const fs::path& home) {
     return !has_moved(home) && !inspect_helper_folder(home).disposable() &&
-           read_place(home).value_or(FolderPlace()).generation != 0;
+           !read_place(home).value_or(FolderPlace()).generations.empty();
   };
   if (std::ranges::none_of(homes, has_moved) || std::ranges::any_of(homes, can_vouch)) return {};
   const Result<PoolFile> pool = read_pool_file(folder.pool_file());
@@ -54,7 +54,7 @@ Result<std::vector<std::string>> let_moved_folders_in(const PoolFolder& folder) 
   std::vector<std::string> names;
   for (const fs::path& home : folder.helper_folders()) {
     if (!has_moved(home)) continue;
-    if (const Result<> noted = accept_new_place(home, 0); !noted) return fail(noted.error());
+    if (const Result<> noted = accept_new_place(home, {}); !noted) return fail(noted.error());
     names.push_back(home.filename());
   }
   return names;
