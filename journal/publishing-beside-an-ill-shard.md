@@ -47,17 +47,26 @@ Safety does not rest on it: a pack that the store does not confirm is checked an
 
 ## What the benchmark showed
 
-These are single runs of `./run bench ill-store` on four cores of a busy machine, with shards of 13.6 Mbit/s, so they are rough. Every cell was right.
+These are single runs of `./run bench ill-store` on four cores of a busy machine, with shards of 13.6 Mbit/s, so they are rough. Every cell that could be read was right.
 
 | Phase | Worst stall, s | Due to visible, s | A new job's first step, s | Sent over stored |
 |---|--:|--:|--:|--:|
-| Control | 0.65 | 14.2 | 3.1 | 1.15 |
+| Control, in three pools | 0.49 to 0.69 | 14.0 to 15.4 | 3.0 to 7.0 | 1.10 to 1.15 |
 | Slow | 0.52 | 15.6 | 3.0 | 1.18 |
 | Silent | 0.45 | **26.9**, of 23.3 allowed | 5.0 | 1.29 |
-| Catalog silent for 60 s | 0.54 | **41** after its return, of 10 allowed | | 1.22 |
+| Full | 0.49 | **27.5**, of 25.1 | 2.7 | 1.45 |
+| Failing | 0.34 | **27.4**, of 25.1 | 1.7 | 1.36 |
+| Lost | 0.46 | **31.0**, of 23.0 | 3.9 | 1.21 |
+| Replaced | 0.56 | 25.0 | 4.4 | |
+| Catalog silent for 60 s | 0.54 | **41** after its return, of 10 | | 1.22 |
+| Overload: quiet users | 0.36 | **31.4** | **8.8** | |
+| Overload: a heavy user's small run | **4.7** | **41.4** | | |
 
-The stall does not grow. The rest is held up by bytes, since five shards at 90% have no room for waste.
+After the loss two earlier steps were damaged, and `fsck` named them. In the overload, the user with one job had no step visible after 36 s, so the shares could not be compared.
+
+No fault of the store adds to the stall. Five shards at 90% have no room for waste, which is the likeliest cause of the lag.
 
 - The control itself sends 15% more than it stores, with a pause and a resize in 36 s. Of 202 packs 15 were hedged, and the assembler turned to second holders 14 times. A holder refuses a flush after 5 s without progress, which a sound pack can take on these links.
+- While holders are only slow and another shard fails, a step's message names that shard, since it may have the block.
 - Two helpers joined while the catalog was away. Such a helper takes blocks but cannot open the store, so its packs waited for the catalog's return, and then had only the spare quarter of the links.
 - At first `sent` was measured from 20 s into the fault. A backlog made that 1.59, and going by the shards' growth made it 0.97, for runs that sent about 1.3 in all. It is now of the whole phase, which is exact, and stricter than the target.
