@@ -24,4 +24,4 @@ A run's pointer at first had no witness, and one that landed elsewhere left save
 
 **Cost.** A step's files on one bucket share a witness, so a pack takes a listing of its step in place of a read. Those that find no witness yet take two more requests. A manifest or a file of a ledger takes two more, none of them in turn.
 
-**What has no witness.** An answer that a file is absent still rests on the look that follows it. A false one lets nothing go: it makes a helper write a file again or aside, or wait. Empty marks have none either. A helper that is killed in a write can leave a witness of a few bytes.
+**What has no witness.** An answer that a file is absent still rests on the look that follows it. A false one makes a helper write a file again or aside, or wait. It did [mislead `retire` and `upgrade`](retirement-left-files-behind.md). Empty marks have none either. A helper that is killed in a write can leave a witness of a few bytes.

@@ -1,11 +1,13 @@
 """Shards are away, lost, added and retired while a real pool runs."""
 
 import contextlib
+import glob
 import json
 import shutil
 import signal
 import subprocess
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -43,7 +45,8 @@ def write_run(pool, name, count):
 
 
 def steps_on(shard, name="jet"):
-    return {int(file.parent.name) for file in shard.glob(f"{name}/0/*/steps/*/[!.]*")}
+    files = glob.glob(f"{name}/0/*/steps/*/*", root_dir=shard)  # Path.glob() fails at a folder that goes.
+    return {int(file.split("/")[-2]) for file in files}
 
 
 def states(pool):
@@ -249,3 +252,95 @@ def test_take_over_mends_a_shards_id_and_passes_over_a_bare_mount_point(make_poo
     shards = json.loads(pool.run("shards", "--json").stdout)["shards"]
     assert [shard["error"] is None for shard in shards] == [True, True, False]
     assert not list((tmp_path / "c").iterdir())
+
+
+def test_a_forgotten_shard_that_answers_again_gets_no_file_of_a_later_step(make_pool, store, tmp_path):
+    pool = make_pool(8, "--store", store, "--catalog", tmp_path / "catalog")
+    with tidepool.connect(pool.file) as client:
+        sim = client.open("jet", "0", writer=0, writers=1)
+        write(sim, range(3))
+        run = tidepool.results(store).wait("jet", timeout=60)
+        run.wait(2, timeout=60)
+        with away(tmp_path / "b"):
+            pool.run("shards", "forget", 1)
+        time.sleep(1)  # The life of a helper's table.
+        for number in range(3, 20):
+            write(sim, [number])
+            run.wait(number, timeout=60)
+        sim.finish(19, 60)
+    run = tidepool.results(store)["jet"]
+    assert [run[number]["u"][0] for number in range(3, 20)] == list(range(3, 20))
+    assert steps_on(tmp_path / "b") <= {0, 1, 2}
+
+
+def test_a_shard_that_is_only_slow_is_not_forgotten(make_pool, monkeypatch, tmp_path):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", f"shards://{tmp_path}/a|{bucket.location}")
+        pool.down()
+        bucket.before_answer = lambda method, key: time.sleep(2.5)
+        assert "answers" in pool.refusal("shards", "forget", 1)
+
+
+def test_a_shard_cannot_be_added_inside_another_part(make_pool, store, monkeypatch, tmp_path):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", store, "--catalog", tmp_path / "catalog")
+        pool.run("shards", "add", bucket.location.replace("?", "/d?"))
+        for inner in tmp_path / "b/more", tmp_path / "catalog/more", bucket.location.replace("?", "/d/more?"):
+            assert "lies inside" in pool.refusal("shards", "add", inner)
+        for beside in tmp_path / "b2", bucket.location.replace("?", "/d2?"):
+            pool.run("shards", "add", beside)
+        assert states(pool) == ["active"] * 6
+
+
+@pytest.mark.parametrize("gateways", [2, 5])
+def test_a_retirement_is_refused_while_a_gateway_lacks_its_volume(make_pool, monkeypatch, tmp_path, gateways):
+    with contextlib.ExitStack() as stack:
+        servers = [stack.enter_context(serve_bucket(monkeypatch)) for _ in range(gateways)]
+        for server in servers:
+            server.objects, server.lock = servers[0].objects, servers[0].lock
+        endpoints = ",".join(f"http://127.0.0.1:{server.server_port}" for server in servers)
+        store = f"shards://{tmp_path}/a|s3://bucket?endpoint={endpoints}"
+        pool = make_pool(3, "--store", store)
+        write_run(pool, "jet", 6)
+        pool.down()
+        servers[-1].objects = {}
+        for _ in range(20):  # Each begins at a gateway of its own choice.
+            assert "shard 1" in pool.refusal("shards", "retire", 1)
+        assert not servers[-1].objects
+        servers[-1].objects = servers[0].objects
+        pool.run("shards", "retire", 1)
+        assert "Whole: 6 steps" in run_tidepool("fsck", store).stdout
+
+
+@pytest.mark.parametrize("lapse", ["listing", "read"])
+def test_a_retirement_copies_what_one_request_has_missed(make_pool, monkeypatch, tmp_path, lapse):
+    with serve_bucket(monkeypatch) as bucket:
+        store = f"shards://{tmp_path}/a|{bucket.location}"
+        pool = make_pool(3, "--store", store)
+        write_run(pool, "jet", 6)
+        pool.down()
+        once = [{}]
+        bucket.volume = lambda method, key: (
+            once.pop() if once and ("/steps/" in key if lapse == "read" else not key) else bucket.objects)
+        pool.run("shards", "retire", 1)
+        assert not once and "Whole: 6 steps" in run_tidepool("fsck", store).stdout
+
+
+def test_a_retirement_goes_on_when_its_successor_is_retired_meanwhile(make_pool, monkeypatch, tmp_path):
+    with serve_bucket(monkeypatch) as bucket:
+        store = f"shards://{bucket.location}|{tmp_path}/b"
+        pool = make_pool(3, "--store", store, "--catalog", tmp_path / "catalog")
+        write_run(pool, "jet", 20)
+        pool.down()
+        lock, others = threading.Lock(), [("add", tmp_path / "c"), ("retire", 1)]
+
+        def retire_the_successor(method, key):
+            if "/steps/" in key:
+                with lock:
+                    while others:
+                        pool.run("shards", *others.pop(0))
+
+        bucket.before_answer = retire_the_successor
+        pool.run("shards", "retire", 0)
+        assert states(pool) == ["retired", "retired", "active"]
+        assert "Whole: 20 steps" in run_tidepool("fsck", store).stdout

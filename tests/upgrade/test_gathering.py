@@ -67,3 +67,18 @@ def test_a_local_pool_gathers_as_it_starts(make_pool, tmp_path):
     pool.store = store
     assert not list(folder.glob("[bc]/*/*/manifests"))
     check_finished_runs(pool)
+
+
+def test_one_listing_without_the_volume_hides_no_file_from_an_upgrade(tmp_path, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket, serve_bucket(monkeypatch) as second:
+        places = [bucket.location.replace("?", f"/{shard}?") for shard in "abc"]
+        places[1] = second.location.replace("?", "/b?")
+        once, second.lock = [], bucket.lock
+        second.volume = lambda method, key: once.pop() if once and not key else bucket.objects
+        store = "shards://" + "|".join(places)
+        with contextlib.closing(Cluster(tmp_path / "site", store=store)) as cluster:
+            sites.BucketStore(bucket).load(unpack_store(tmp_path / "unpacked"))
+            once.append({})
+            cluster.run("upgrade")
+            assert not once
+            check_all(cluster)

@@ -69,19 +69,29 @@ Result<> copy_file(ShardSet& set, Store& shard, const std::string& key, bool is_
   return fail(Code::kUnavailable, "{} keeps changing; is a pool of an earlier release still running?", key);
 }
 
-Result<> copy_files(ShardSet& set, const ShardView& view) {
-  Result<> done = put_shard_marker(set.catalog(), view.marker_of(0), kEarlierSetMarker);
-  std::set<std::string> folders;
+// It lists twice, since a server may lack its volume for a moment. Adds to `folders` those of the files.
+Result<> copy_files_of(ShardSet& set, const ShardView& view, ShardId id, std::set<std::string>& folders) {
+  Store& shard = *view.links[id];
+  std::set<std::string> seen;
   std::mutex mutex;
-  for (ShardId id = 1; done && id < view.links.size(); ++id) {
-    Store& shard = *view.links[id];
-    done = for_each_small_file(shard, "", [&](const std::string& key) {
-             return copy_file(set, shard, key, hashed_shard(key, view.table.first_count) == id).map([&] {
-               const std::scoped_lock lock(mutex);
-               folders.insert(folder_of(key));
-             });
-           }).and_then([&] { return set.is_sealed(view, id).map([](bool /*shows_its_marker*/) {}); });
-  }
+  const auto copy_if_new = [&](const std::string& key) {
+    std::unique_lock lock(mutex);
+    if (!seen.insert(key).second) return Result<>();
+    folders.insert(folder_of(key));
+    lock.unlock();
+    return copy_file(set, shard, key, hashed_shard(key, view.table.first_count) == id);
+  };
+  const auto pass = [&] {
+    return for_each_small_file(shard, "", copy_if_new).and_then([&] { return set.check_gateways(view, id); });
+  };
+  return set.check_gateways(view, id).and_then(pass).and_then(pass);
+}
+
+Result<> copy_files(ShardSet& set, const ShardView& view) {
+  Result<> done = set.check_gateways(view, 0).and_then(
+      [&] { return put_shard_marker(set.catalog(), view.marker_of(0), kEarlierSetMarker); });
+  std::set<std::string> folders;
+  for (ShardId id = 1; done && id < view.links.size(); ++id) done = copy_files_of(set, view, id, folders);
   // A call that was interrupted may have left a copy that is not yet durable.
   for (const std::string& folder : folders) {
     if (done) done = set.catalog().sync(folder);

@@ -16,12 +16,13 @@ namespace {
 Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge age,
                                            std::chrono::seconds throttling_limit, ShardUse use) {
   if (location.starts_with(kS3Scheme)) {
+    const bool is_brief = use == ShardUse::kGlance || use == ShardUse::kLastCall;
     return parse_s3_location(location, process_environment)
         .map([&](S3Location bucket) {
           bucket.uses_witnesses = age == StoreAge::kMustExist;
-          if (use == ShardUse::kGlance) {
-            bucket.silence_limit =
-                std::min<std::chrono::milliseconds>(bucket.silence_limit, std::chrono::seconds(1));
+          if (is_brief) {
+            bucket.silence_limit = std::min<std::chrono::milliseconds>(
+                bucket.silence_limit, std::chrono::seconds(use == ShardUse::kGlance ? 1 : 5));
           } else {
             bucket.throttling_limit = throttling_limit;
           }
@@ -29,7 +30,7 @@ Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge
         })
         .map(make_agreeing_store)
         .map([&](std::unique_ptr<Store> bucket) {
-          const bool keeps_identity = age == StoreAge::kMustExist && use != ShardUse::kGlance;
+          const bool keeps_identity = age == StoreAge::kMustExist && !is_brief;
           return keeps_identity ? keeping_identity(std::move(bucket)) : std::move(bucket);
         })
         .map(spending_ballast);

@@ -12,7 +12,8 @@ namespace tp {
 enum class ShardUse : uint8_t {
   kCatalog,
   kShard,
-  kGlance,  // For one read, which gives up after a second of silence.
+  kGlance,    // For one read, which gives up after a second of silence.
+  kLastCall,  // Before a shard is given up. It bears five.
 };
 // Opens one folder or bucket.
 using OpenShard = std::function<Result<std::unique_ptr<Store>>(const std::string& location, ShardUse use)>;

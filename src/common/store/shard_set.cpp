@@ -284,6 +284,19 @@ Result<bool> ShardSet::is_sealed(const ShardView& view, ShardId shard) {
   return sealed;
 }
 
+Result<> ShardSet::check_gateways(const ShardView& view, ShardId shard, bool must_be_sealed) {
+  constexpr int64_t kGatewaysBehindAnAddress = 16;
+  const ShardLink& link = *view.links[shard];
+  const int64_t looks =
+      link.is_bucket() ? kGatewaysBehindAnAddress + std::ranges::count(link.location(), ',') : 1;
+  for (int64_t look = 0; look < looks; ++look) {
+    const Result<bool> sealed = check_marker(view, shard);
+    if (!sealed) return fail(sealed.error().code, "shard {}: {}", shard, sealed.error().message);
+    if (must_be_sealed && !*sealed) return fail(Code::kUnavailable, "shard {} does not show its seal", shard);
+  }
+  return {};
+}
+
 // An emptied bucket has nothing to list, so only an empty answer needs the marker.
 Result<std::vector<StoreEntry>> ShardSet::list(const ShardView& view, ShardId shard,
                                                const std::string& folder) {

@@ -56,6 +56,9 @@ class ShardSet final : public Shards {
   // Reads its marker now. True if it is sealed. The catalog's is not read, since it is never sealed, and the
   // store as a whole is known by it.
   Result<bool> is_sealed(const ShardView& view, ShardId shard);
+  // Fails unless each of a bucket's gateways shows the marker. One that lacks its volume would list nothing,
+  // while the next answers the usual look. They are asked in turn, so no other call may be under way.
+  Result<> check_gateways(const ShardView& view, ShardId shard, bool must_be_sealed = false);
   // A listing that the shard's marker has followed.
   Result<std::vector<StoreEntry>> list(const ShardView& view, ShardId shard, const std::string& folder);
 

@@ -17,6 +17,7 @@ using Needs = ShardWatch::Needs;
 using OrderRef = std::shared_ptr<const PackWriter::Order>;
 
 constexpr Duration kHedgePoll = 50ms;
+constexpr Duration kLifeOfTable = 1s;
 constexpr size_t kMostAtOnce = 3;                           // Writes of one pack, on shards.
 constexpr uint64_t kRoomOfTheCatalog = uint64_t{16} << 30;  // Or the last part of its disk.
 
@@ -53,7 +54,13 @@ Result<PackWord> put_pack(Store& store, const OrderRef& order, const Put& put) {
   return (intact ? written : intact).map([&] { return word_for(put.name, pack); });
 }
 
-Result<> check_run(Store& store, const RunId& run) { return RunFolder(store, run).check(); }
+// A shard that was forgotten while it was away has no seal, and may answer again. Once the store has read
+// the table, it passes that shard's files on to its successors.
+Result<> check_run(Store& store, const RunId& run, bool is_table_old) {
+  return (is_table_old ? read_shards(store) : known_shards(store)).and_then([&](const auto& /*table*/) {
+    return RunFolder(store, run).check();
+  });
+}
 
 Result<bool> has_manifest(Store& store, const StepName& step) {
   return has_file(store, layout::manifest(step.run, step.step));
@@ -90,8 +97,11 @@ Task<Result<PackWord>> PackWriter::write(Order order) {
   };
   const std::shared_ptr<void> writing = late_files_.note_write(step);
   if (shards_.routes().is_sharded()) {
+    const Instant began = node_.loop.now();
+    const bool is_table_old = began >= table_expires_;
     const std::optional<Result<>> is_there =
-        co_await shards_.unless_ill(Needs::kCatalog, Lane::kBulk, check_run, step.run);
+        co_await shards_.unless_ill(Needs::kCatalog, Lane::kBulk, check_run, step.run, is_table_old);
+    if (is_table_old && is_there && *is_there) table_expires_ = began + kLifeOfTable;
     if (!is_there || *is_there) {
       const RaceRef direct = new_race(Way::kShardAlone);
       Result<PackWord> word = co_await race(direct);

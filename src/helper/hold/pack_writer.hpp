@@ -36,6 +36,7 @@ class PackWriter {
   ShardWatch& shards_;
   LateFiles& late_files_;
   HedgeBudget budget_;
+  Instant table_expires_ = Instant::min();
   uint64_t last_name_ = 0;
   Scope scope_;
 };

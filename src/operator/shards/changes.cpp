@@ -78,9 +78,30 @@ Result<> seal(ShardSet& set, ShardId shard) {
   const std::shared_ptr<const ShardView> view = set.view();
   ShardMarker marker = view->marker_of(shard);
   marker.is_sealed = true;
-  return set.is_sealed(*view, shard).and_then([&](bool /*is_the_right_one*/) {
+  // Or an empty volume might get the marker, and pass for the shard.
+  return set.check_gateways(*view, shard).and_then([&] {
     return set.ask(*view, shard, [&](Store& store) { return put_shard_marker(store, marker); });
   });
+}
+
+// By their text. A bucket's location has its endpoint and options after the '?'.
+bool lies_inside(std::string_view inner, std::string_view outer) {
+  const size_t end = outer.starts_with('/') ? outer.size() : std::min(outer.find('?'), outer.size());
+  std::string folder(outer.substr(0, end));
+  if (!folder.ends_with('/')) folder += '/';
+  return inner != outer && inner.starts_with(folder) && inner.ends_with(outer.substr(end));
+}
+
+// A shard that has been retired may be emptied, and any other has folders that users name.
+Result<> check_lies_apart(const ShardSet& set, const std::string& location) {
+  const std::shared_ptr<const ShardView> view = set.view();
+  std::vector<std::string> others{set.catalog_location()};
+  for (const ShardId id : view->with_files()) others.push_back(view->links[id]->location());
+  for (const std::string& other : others) {
+    if (lies_inside(location, other))
+      return fail(Code::kInvalid, "{} lies inside {}, which is part of the store already", location, other);
+  }
+  return {};
 }
 
 // A marker that names this place and an id that it did not get is from an attempt that was overtaken.
@@ -115,6 +136,7 @@ Result<ShardId> add(const std::string& store, const std::string& location) {
   const Result<SetRef> set =
       place.and_then([&](const auto& /*sound*/) { return open_to_change(store, ShardUse::kShard); });
   if (!set) return fail(set.error());
+  if (const Result<> apart = check_lies_apart(**set, *place); !apart) return fail(apart.error());
   const Result<std::unique_ptr<Store>> shard = open_new_shard(*place);
   if (!shard) return fail(shard.error());
   ShardId id = 0;
@@ -141,7 +163,7 @@ Result<ShardId> add(const std::string& store, const std::string& location) {
 }
 
 Result<> forget(const std::string& store, ShardId shard, bool is_forced) {
-  const Result<SetRef> set = open_to_change(store, ShardUse::kGlance);
+  const Result<SetRef> set = open_to_change(store, ShardUse::kLastCall);
   if (Result<> may = set.and_then([&](const SetRef& opened) { return check_may_go(*opened->view(), shard); });
       !may)
     return may;

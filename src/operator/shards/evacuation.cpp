@@ -14,18 +14,24 @@ class Evacuation {
   Evacuation(ShardSet& set, ShardId shard, const std::function<void(const Moved&)>& progress)
       : set_(set), view_(set.view()), shard_(shard), progress_(progress) {}
 
+  // No single listing shows that nothing is left, since a server may lack its volume for a moment.
   Result<Moved> run() {
-    for (has_written_ = true; has_written_.exchange(false);) {
-      std::vector<std::string> keys;
-      const Result<> done = add_unchecked_files("", 0, keys).and_then([&] {
-        return for_each_in_parallel(keys.size(), kFilesAtOnce, [&](size_t at) { return copy(keys[at]); });
-      });
-      if (!done) return fail(done.error());
-    }
-    return moved_;
+    Result<> done = set_.check_gateways(*view_, shard_, true);
+    for (int passes = 0; done && (has_written_.exchange(false) || passes < 2); ++passes)
+      done = copy_the_rest();
+    return done.map([&] { return moved_; });
   }
 
  private:
+  Result<> copy_the_rest() {
+    std::vector<std::string> keys;
+    return add_unchecked_files("", 0, keys)
+        .and_then([&] {
+          return for_each_in_parallel(keys.size(), kFilesAtOnce, [&](size_t at) { return copy(keys[at]); });
+        })
+        .and_then([&] { return set_.check_gateways(*view_, shard_, true); });
+  }
+
   Result<> add_unchecked_files(const std::string& folder, int depth, std::vector<std::string>& keys) {
     constexpr int kDepthOfRuns = 3;  // NAME/RUN/UID
     const Result<std::vector<StoreEntry>> entries = set_.list(*view_, shard_, folder);
@@ -47,7 +53,7 @@ class Evacuation {
   Result<std::optional<Buffer>> read(ShardId shard, const std::string& key) {
     std::optional<Buffer> bytes;
     return set_
-        .ask(*view_, shard,
+        .ask(*set_.view(), shard,
              [&](Store& store) -> Result<> {
                Result<Buffer> found = store.read_all(key);
                if (found) bytes = std::move(*found);
@@ -61,9 +67,9 @@ class Evacuation {
   // checksum.
   Result<> copy(const std::string& key) {
     constexpr int kMostWrites = 3;
-    const ShardTable& table = view_->table;
-    const ShardId successor = table.stand_in_for(table.successor_of(shard_, key), key);
     for (int writes = 0;; ++writes) {
+      // It may be retired meanwhile, too.
+      const ShardId successor = set_.view()->table.stand_in_for(view_->table.successor_of(shard_, key), key);
       const Result<std::optional<Buffer>> original = read(shard_, key);
       const Result<std::optional<Buffer>> copied = original ? read(successor, key) : original;
       if (!copied) return fail(copied.error());
