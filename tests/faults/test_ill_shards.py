@@ -3,12 +3,15 @@
 import errno
 import time
 
+import numpy as np
 import pytest
 
+import tidepool
 from faults.history.reader import read_result
 from faults.history.record import Result
 from faults.history.workload import BRISK, Load
 from faults.rig.shim import Call
+from support.processes import wait_until
 
 ILL = 2
 EVERY_CALL = Call.ANY_FILE | Call.STAT
@@ -120,3 +123,17 @@ def test_a_shard_is_replaced_under_load_while_a_helper_is_killed(drill, shards, 
     drill.await_progress()
     drill.finish()
     assert packs_on(added)
+
+
+@pytest.mark.xfail(strict=True, raises=tidepool.Timeout, reason="a window's files are not hedged")
+def test_a_new_run_gets_its_windows_beside_a_silent_shard(drill, shards, connect):
+    site, (calls, fault) = drill.site, ILLNESSES["silent"]
+    make_ill(site.running(), shards[ILL], calls, **fault)
+    sim = connect(site.file).open("jet", "0", writer=0, writers=1)
+    for number in range(60):
+        with sim.step(number) as step:
+            step.put("u", np.full(8, number, "float32"), mean_over=2)
+    sim.flush()
+    results = tidepool.results("shards://" + "|".join(map(str, shards)))
+    wait_until(lambda: 59 in results["jet"].steps(), 60, "the steps")
+    assert results.wait("jet.over2", timeout=20).wait(58, timeout=20)["u_mean"][0] == 58.5
