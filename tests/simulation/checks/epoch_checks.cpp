@@ -185,7 +185,10 @@ bool EpochChecks::has_its_judge(const RunId& run, const Epoch& from, const Epoch
   Files& files = history_.world.files;
   const ChainStore chain(files, run);
   if (from.parked()) return files.is_durable(chain.link_key(next.number));
-  const bool is_stored = files.is_durable(chain.link_key(from.number + 1));
+  const std::string key = chain.link_key(from.number + 1);
+  const Result<Epoch> winner = files.read_all(key).and_then(
+      [](const Buffer& bytes) { return unwrap<Epoch>(FileKind::kEpoch, bytes.span()); });
+  const bool is_stored = files.is_durable(key) && winner && winner->id == next.id;
   if (next.number != from.number + 1) return is_stored;
   if (is_stored && passed_on_.contains(from.id)) return true;
   const auto ballots = accepts_.find(from.id);
