@@ -72,8 +72,10 @@ def test_steps_behind_a_late_one_pass_a_full_shard_by(disk, make_pool, monkeypat
         pool.down()
 
 
+@pytest.mark.parametrize("rest", ["free", "taken"])
 def test_a_late_step_gets_in_though_later_ones_have_filled_the_disk_of_the_store_and_the_helpers(
-        disk, make_pool):
+        disk, make_pool, rest):
+    """What they leave of the disk may happen to hold a block, unless a neighbour takes it."""
     pool = make_pool(0)
     pool.dir.mkdir()
     (pool.dir / "helpers").symlink_to(disk)
@@ -87,6 +89,8 @@ def test_a_late_step_gets_in_though_later_ones_have_filled_the_disk_of_the_store
             if not saved:
                 break
         assert 2 < step < 99
+        if rest == "taken":
+            fill(disk / "other")
         for block in range(BLOCKS):
             wait_until(lambda: send(run, 0, block), what="room for the late block")
         assert np.array_equal(tidepool.results(str(disk / "store"))["large"].wait(0, timeout=30)["f"][:32],

@@ -225,4 +225,13 @@ Result<> drop_step_ballast(Store& store) {
   return {};
 }
 
+Result<> drop_step_ballast_where_short(Store& store, uint64_t bytes) {
+  for (Store* shard : store.parts()) {
+    if (const std::optional<StoreSpace> space = shard->space(); !space || space->free_bytes >= bytes)
+      continue;
+    if (Result<> dropped = drop_step_ballast(*shard); !dropped) return dropped;
+  }
+  return {};
+}
+
 }  // namespace tp

@@ -27,6 +27,8 @@ Result<bool> grow_step_ballast(Store& store, uint64_t bytes, uint64_t seed);
 Result<bool> fits_beside_step_ballast(Store& store, uint64_t bytes, uint64_t ballast, uint64_t seed);
 Result<bool> has_step_ballast(Store& store);
 Result<> drop_step_ballast(Store& store);
+// The same, on each shard that tells that it has less than so much room.
+Result<> drop_step_ballast_where_short(Store& store, uint64_t bytes);
 
 // True if the store has shards, and one of them tells that it has so much room. That can stand in for
 // ballast.

@@ -117,7 +117,8 @@ std::function<void(Result<>)> Depot::admit(uint64_t bytes, Room room, std::funct
     node_.loop.post([refused, done = std::move(done)] { done(refused); });
     return nullptr;
   }
-  return [this, refusal, done = std::move(done)](const Result<>& synced) {
+  return [this, refusal, bytes, room, done = std::move(done)](const Result<>& synced) {
+    if (!synced && room == Room::kInLane) write_back_.room().make_way_for(bytes);
     bequests_.note_receipt();
     done(node_.draining() ? refusal("is draining") : synced);
   };

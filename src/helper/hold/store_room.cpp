@@ -12,6 +12,7 @@ constexpr Duration kUnseenRoomIsScarceFor = 1h;  // Nothing shows that such a st
 constexpr Duration kGapPatience = 200ms;  // One member's answer will do, and a run's packs wait for it.
 constexpr Duration kAllowancePoll = 20ms;
 constexpr Duration kBallastLookInterval = 2s;
+constexpr uint64_t kJournalOverheadBytes = uint64_t{1} << 20;  // Headers, and zeros that are written ahead.
 // The rule only keeps a full store from getting stuck, so no pack waits for it while a shard does not answer.
 constexpr ShardWatch::Needs kEveryShard = ShardWatch::Needs::kEveryShard;
 
@@ -124,6 +125,17 @@ Task<Result<bool>> StoreRoom::make_for(StepName step, uint64_t bytes, bool has_l
   const Result<> grows = co_await grower_.wish(*found->grow_to);
   if (!grows && grows.error().code == Code::kDenied) co_return true;  // No wait would change that.
   co_return grows.map([] { return false; });
+}
+
+void StoreRoom::make_way_for(uint64_t bytes) {
+  if (holdings_.only_disk_is_short() && !std::exchange(is_making_way_, true)) scope_.spawn(make_way(bytes));
+}
+
+// A store with room for all the piece's copies is on another disk, and its packs need their ballast.
+Task<> StoreRoom::make_way(uint64_t bytes) {
+  const uint64_t all = (node_.directory.failures() + 1) * (bytes + kJournalOverheadBytes);
+  std::ignore = co_await node_.in_store(Lane::kBulk, drop_step_ballast_where_short, all);
+  is_making_way_ = false;
 }
 
 void StoreRoom::watch_ballast() {

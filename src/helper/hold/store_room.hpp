@@ -18,6 +18,9 @@ class StoreRoom {
   // room.
   void note_backlog();
   void note_no_space();
+  // A piece of a next step did not fit on this helper's disk. If the store shares that, the ballast has the
+  // room, and gives it up for the sender's next attempt.
+  void make_way_for(uint64_t bytes);
   // Call it before writing a pack of this step. False while ballast is being written for it, and kNoSpace if
   // it must wait for room.
   Task<Result<bool>> make_for(StepName step, uint64_t bytes, bool has_lacked_room);
@@ -40,6 +43,7 @@ class StoreRoom {
   Task<bool> is_moving(StepName step);
   Task<bool> room_is_scarce();
   Task<bool> has_a_late_step();
+  Task<> make_way(uint64_t bytes);
   void watch_ballast();
   Task<> drop_unneeded_ballast();
 
@@ -55,6 +59,7 @@ class StoreRoom {
   Instant ample_until_;
   bool was_full_ = false;  // And the ballast for control files has not been seen whole since.
   bool uses_ballast_ = false;
+  bool is_making_way_ = false;
   Scope scope_;
 };
 
