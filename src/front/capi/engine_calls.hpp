@@ -5,6 +5,8 @@
 
 // What tidepool_engine_open() adds to a name: a dash and 24 hexadecimal digits.
 constexpr size_t kEngineSuffixBytes = 25;
+// The last of those, in which one launch's openings differ.
+constexpr size_t kEngineOpeningBytes = 12;
 
 extern "C" {
 
@@ -33,6 +35,6 @@ TIDEPOOL_API tidepool_status tidepool_engine_leave_open(tidepool_sim* sim);
 TIDEPOOL_API tidepool_status tidepool_engine_is_open(tidepool_sim* sim, bool* is_open);
 
 // Whether a later run has published a step, or may yet. It waits for the store only if the run's ledger
-// cannot rule that out.
+// gives cause. If it says no without the store, it checks later: see front/capi/blind_appends.hpp.
 TIDEPOOL_API tidepool_status tidepool_engine_is_superseded(tidepool_sim* sim, bool* is_superseded);
 }

@@ -55,6 +55,7 @@ tidepool_status print_losses(tidepool_pool& pool, bool failing, Duration limit) 
     } else {
       leave_for_good(pool.writer, limit);
     }
+    pool.blind_appends.settle(failing ? 0s : limit);
     return pool.writer.take_losses();
   });
 }

@@ -139,7 +139,10 @@ tidepool_status tidepool_leave(tidepool_pool* pool, double seconds) {
 
 tidepool_status tidepool_close(tidepool_pool* pool, double seconds) {
   if (pool != nullptr && pool->inherited()) return TIDEPOOL_OK;
-  return with_writer(pool, [&](Writer& writer) { return writer.close(pool->limit(seconds)); });
+  return with_writer(pool, [&](Writer& writer) {
+    pool->blind_appends.settle(pool->limit(seconds));
+    return writer.close(pool->limit(seconds));
+  });
 }
 
 tidepool_status tidepool_check_at_exit() { return as_call(tp::check_at_exit); }

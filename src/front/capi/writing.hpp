@@ -7,6 +7,7 @@
 #include <map>
 
 #include "front/capi/arguments.hpp"
+#include "front/capi/blind_appends.hpp"
 
 struct tidepool_sim {
   tidepool_pool& pool;
@@ -30,6 +31,7 @@ struct tidepool_pool {
   const std::optional<tp::Duration> exit_timeout;
   const std::optional<tp::Duration> wait_timeout;
   std::atomic<tidepool_status> latest_status = TIDEPOOL_OK;
+  tp::capi::BlindAppends blind_appends;
   tp::Writer writer;
   std::mutex sims_mutex;
   std::map<std::pair<const tp::Writer::Run*, const tp::SeatSteps*>, tidepool_sim> sims;

@@ -140,7 +140,9 @@ Result<bool> is_undisturbed(Writer& writer, const RunId& own) {
   return has_note(writer, own, note_of_this_process());
 }
 
-Result<bool> is_superseded(Writer& writer, const RunId& own) {
+Result<bool> is_superseded(tidepool_sim& sim) {
+  Writer& writer = sim.pool.writer;
+  const RunId& own = sim.run.declaration.id;
   const ListRunEnds request{own.name};
   const Result<bool> has_own_note = has_note(writer, own, note_of_this_process());
   if (!has_own_note) return has_own_note;
@@ -148,14 +150,12 @@ Result<bool> is_superseded(Writer& writer, const RunId& own) {
   Result<std::vector<RunEnd>> ends = writer.ask(own, request, kPatience);
   if (!ends && !ends.error().permanent()) {
     const Result<bool> may_go_on = *has_own_note ? is_undisturbed(writer, own) : false;
+    // No step can be published without the first writer, so that one checks for all.
+    if (may_go_on == true && sim.steps->seat() == 0) sim.pool.blind_appends.note(writer, own);
     if (may_go_on != false) return may_go_on.map([](bool /*it_may*/) { return false; });
     ends = ask_for_ever(writer, own, request);
   }
-  return ends.map([&](const std::vector<RunEnd>& newest_first) {
-    const auto is_own = [&](const RunEnd& run) { return run.id.run == own.run; };
-    return std::any_of(newest_first.begin(), std::ranges::find_if(newest_first, is_own),
-                       [](const RunEnd& run) { return run.last || !run.is_closed; });
-  });
+  return ends.map([&](const std::vector<RunEnd>& newest_first) { return has_successor(newest_first, own); });
 }
 
 Result<Launch> launch_of_opening(const tidepool_declaration& given, uint64_t opening) {
@@ -261,9 +261,7 @@ tidepool_status tidepool_engine_is_open(tidepool_sim* sim, bool* is_open) {
 }
 
 tidepool_status tidepool_engine_is_superseded(tidepool_sim* sim, bool* is_superseded) {
-  return tp::capi::with_writer(&sim->pool, [&](tp::Writer& writer) {
-    return tp::capi::is_superseded(writer, sim->run.declaration.id).map([&](bool is) {
-      *is_superseded = is;
-    });
+  return tp::capi::with_writer(&sim->pool, [&](tp::Writer& /*writer*/) {
+    return tp::capi::is_superseded(*sim).map([&](bool is) { *is_superseded = is; });
   });
 }

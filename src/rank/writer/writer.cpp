@@ -198,6 +198,18 @@ void Writer::tell(const NoteJob& note) {
   });
 }
 
+void Writer::ask_until_answered(const RunId& about, const ListRunEnds& request,
+                                const std::function<void(const Result<ListRunEnds::Reply>&)>& answered) {
+  add_errand([this, about, request, answered](auto done) {
+    connection_.ask({.id = about}, request, options_.open_timeout,
+                    [done, answered](const Result<ListRunEnds::Reply>& ends) {
+                      const bool is_final = ends || ends.error().permanent();
+                      if (is_final) answered(ends);
+                      done(is_final);
+                    });
+  });
+}
+
 void Writer::add_errand(Errands::Attempt attempt) {
   const Lock lock(mutex_);
   errands_.add(std::move(attempt), now());

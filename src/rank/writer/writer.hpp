@@ -129,6 +129,9 @@ class Writer {
   // The same in the background, until it is answered or the connection closes.
   void tell(const CheckRun& visit);
   void tell(const NoteJob& note);
+  // `answered` runs on another thread, also for an error that is permanent.
+  void ask_until_answered(const RunId& about, const ListRunEnds& request,
+                          const std::function<void(const Result<ListRunEnds::Reply>&)>& answered);
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] Duration open_timeout() const { return options_.open_timeout; }
