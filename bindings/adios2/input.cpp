@@ -22,6 +22,8 @@ bool writes_anew(const tidepool::Run& run) {
       .contains(kModeAttribute);
 }
 
+std::string uid_of(const tidepool::Run& run) { return nlohmann::json::parse(run.json()).at("uid"); }
+
 bool is_opening_of(const std::string& run, const std::string& given) {
   return run.size() == given.size() + kEngineSuffixBytes && run.starts_with(given + '-');
 }
@@ -71,6 +73,14 @@ bool Input::find_run() {
   run_name_ = newest;
   if (!named_run_) list_timeline();
   return true;
+}
+
+// A restore closes a run, and gives its name to another.
+void Input::forget_run_if_replaced() {
+  if (named_run_ || std::ranges::count(results_.runs(simulation_), run_name_) == 0) return;
+  if (uid_of(results_.run(simulation_, run_name_)) == uid_of(*run_)) return;
+  run_.reset();
+  run_name_.clear();
 }
 
 // A run that writes the file anew replaces the others even before its first step, unless it ends without one.
@@ -189,6 +199,7 @@ adios2::StepStatus Input::next(double timeout_s, std::optional<tidepool::Step>& 
     }
     try {
       step = look_for_step();
+      if (!step) forget_run_if_replaced();
       if (!step && find_run()) continue;
       if (!is_list_final_) {
         step.reset();

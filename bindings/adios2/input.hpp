@@ -26,6 +26,7 @@ class Input {
   [[nodiscard]] std::vector<std::string> runs_named() const;
   // Takes up the newest run that has not ended without a step, and says whether that is another than before.
   bool find_run();
+  void forget_run_if_replaced();
   void list_timeline();
   void look_for_restart();
   // Its first step from here on that has been deleted, if the timeline would take that from it.

@@ -1,15 +1,15 @@
 """Files that are opened again and again: by other programs, other ranks, and readers."""
 
 import random
+import shutil
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 
 import tidepool
 from faults.rig.network import namespaces_unavailable
-from open_bugs.expecting import expect, open_bug
 from support.adios2_site import WRITE, values_in
 from support.build import TIDEPOOL
 from support.layout import RunPattern
@@ -209,11 +209,11 @@ with adios2.Stream(io, "outage.bp", "w") as file:
     assert len(list(tidepool.results(site.pool.store)["outage"].follow(timeout=60))) == 1
 
 
-def append_in_an_outage(site, pool, meanwhile, seconds=600):
+def append_in_an_outage(site, pool, meanwhile, seconds=600, check=True):
     """The store is back once the append has returned, or after so many seconds."""
     site.pool = pool
     site.use_pool(Finish="false")
-    site.python(OTHER + f"""
+    return site.python(OTHER + f"""
 import pathlib
 write("f", "w", 0); {meanwhile}
 store = pathlib.Path("{pool.store}")
@@ -222,7 +222,7 @@ store.touch()
 mender = subprocess.Popen(["bash", "-c", 'read -t {seconds}; rm "$0"; mv "$1" "$0"', store, away],
                           stdin=subprocess.PIPE)
 write("f", "a", 9)
-mender.communicate()""")
+mender.communicate()""", check=check)
 
 
 def test_a_run_that_is_left_open_takes_appends_while_the_store_is_down(site, make_pool):
@@ -241,18 +241,44 @@ def test_an_append_waits_for_the_store_if_another_program_has_rewritten_the_file
     assert len(tidepool.results(site.pool.store).runs("f")) == 3
 
 
-@open_bug("only an ADIOS2 writer of the same pool tells the open run's ledger")
-def test_an_append_waits_for_the_store_if_a_plain_writer_has_begun_the_simulation_anew(site, make_pool):
+@pytest.mark.parametrize("other", ["a plain writer", "another pool"])
+def test_a_job_fails_if_it_has_appended_in_an_outage_to_a_superseded_run(site, make_pool, other):
+    """Neither tells the open run's ledger."""
     pool = make_pool(3)
-    writer = f"""import tidepool
+    if other == "another pool":
+        file = make_pool(3, "--store", pool.store).file
+        meanwhile = f"other({{'Finish': 'true', 'Pool': '{file}'}}, 'f', 'w', 1)"
+    else:
+        writer = f"""import tidepool
 sim = tidepool.connect('{pool.file}').open('f', writer=0, writers=1)
 with sim.step(0) as step:
     step.put('n', 1)
 sim.finish(0)"""
-    words = ["env", f"PYTHONPATH={Path(tidepool.__file__).parents[1]}", sys.executable, "-c", writer]
-    append_in_an_outage(site, pool, f"subprocess.run({words}, check=True)", seconds=6)
-    values = values_in(site, "f", 0)
-    expect(len(tidepool.results(pool.store).runs("f")) == 3, f"the step went into a superseded run: {values}")
+        words = ["env", f"PYTHONPATH={Path(tidepool.__file__).parents[1]}", sys.executable, "-c", writer]
+        meanwhile = f"subprocess.run({words}, check=True)"
+    done = append_in_an_outage(site, pool, meanwhile, check=False)
+    first = tidepool.results(pool.store).runs("f")[0]
+    assert done.returncode == 120
+    assert f"f/{first.run} while the store was down may be missing from the timeline" in done.stderr
+    assert first.wait(1, timeout=60)["n"][...] == 9
+
+
+def test_a_job_that_ends_in_an_outage_waits_until_its_appends_are_checked(site, make_pool):
+    site.pool = pool = make_pool(3)
+    site.use_pool(Finish="false")
+    away = pool.dir / "away"
+    with ThreadPoolExecutor() as threads:
+        job = threads.submit(site.python, WRITE + f"""
+import pathlib
+write("f", "w", 0)
+pathlib.Path("{pool.store}").rename("{away}")
+write("f", "a", 8); write("f", "a", 9)
+pathlib.Path("appended").touch()""")
+        wait_until(lambda: (site.dir / "appended").exists() or job.done(), 60, "the appends")
+        has_waited = not wait([job], timeout=5).done
+        away.rename(pool.store)
+        assert has_waited and "waiting for the store" in job.result().stderr
+    assert values_in(site, "f", 2) == [0, 8, 9]
 
 
 def test_an_append_also_waits_for_the_store_if_its_run_was_idle_during_the_rewrite(site, make_pool):
@@ -276,6 +302,34 @@ def test_a_run_that_is_left_open_follows_a_program_that_has_rewritten_its_file(s
     site.use_pool(Finish="false")
     site.python(OTHER + "write('over', 'w', 0); other({}, 'over', 'w', 1, 2); write('over', 'a', 3)")
     assert values_in(site, "over", 2) == [1, 2, 3]
+
+
+def test_a_reader_goes_on_with_a_run_that_is_restored_while_it_waits(site, make_pool, tmp_path):
+    site.pool = pool = make_pool(3)
+    site.use_pool()
+
+    def write(number):
+        with tidepool.connect(pool.file) as client:
+            sim = client.open("f", "r", writer=0, writers=1)
+            with sim.step(number) as step:
+                step.put("n", number)
+        published(pool, "f", number)
+
+    write(0)
+    pool.down()
+    shutil.copytree(pool.store / "f/r", tmp_path / "backup")
+    with ThreadPoolExecutor() as threads:
+        reader = threads.submit(site.python, """
+with adios2.Stream(io, "f", "r") as file:
+    for _ in file.steps(timeout=60):
+        print(file.read("n"))
+        open("begun", "w")""")
+        wait_until((site.dir / "begun").exists, 60, "the first step")
+        pool.run("restore", "f", "--from", tmp_path / "backup")
+        pool.up()
+        write(1)
+        pool.run("close", "f", "--run", "r")
+        assert reader.result().stdout.split() == ["0", "1"]
 
 
 def steps_after_kills(site, name, jobs, **parameters):

@@ -1,5 +1,6 @@
 """`tidepool restore`: a copy of a run's folder becomes the run of a name, under a new uid."""
 
+import itertools
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -69,6 +70,20 @@ def test_a_restored_run_goes_on_and_the_one_that_it_replaces_stays(pool, backup)
     assert values(pool, f"r~{former.uid}") == {number: [10 + number] * 2 for number in range(4)}
     pool.run("rm", "jet", "--run", f"r~{former.uid}", "--all")
     assert names(pool) == ["r"] and not former.step_files() and values(pool)[0] == [10, 10]
+
+
+def test_a_timeline_s_follower_goes_back_to_a_restored_run_and_on_with_it(pool, backup):
+    follower = tidepool.results(pool.store).timeline("jet").follow(timeout=60)
+
+    def next_four():
+        return [step["u"][...].tolist() for step in itertools.islice(follower, 4)]
+
+    assert next_four() == [[10 + number] * 2 for number in range(4)]
+    pool.run("restore", "jet", "--from", backup)
+    go_on_otherwise(pool)
+    assert next_four() == [[10, 10], [11, 11], [12, 52], [53, 53]]
+    pool.run("close", "jet", "--run", "r")
+    assert next_four() == []
 
 
 @pytest.mark.parametrize("how", ["--from", "--run"])

@@ -26,6 +26,7 @@ class _Watch:
         self._runs: list[str] = []
         self._next: dict[str, int] = {}
         self._after_taken: dict[str, int] = {}  # Unlike `_next`, it outlasts a listing.
+        self._uids: dict[str, str] = {}  # Of the runs from which it has taken steps.
         self._lookout = Lookout(store, name)
 
     def wait(self, seconds: float) -> bool:
@@ -35,7 +36,8 @@ class _Watch:
         return self._lookout.wait(self._open(newest), first, seconds)
 
     def ended(self, runs: list[str]) -> bool:
-        return self._open(runs[-1]).ended()
+        """A restore closes a run, and gives its name to another."""
+        return self._open(runs[-1]).ended() and RunHandle(self._store, self._name, runs[-1]).ended()
 
     def fresh(self, runs: list[str], is_last_look: bool) -> list[Source]:
         if runs != self._runs or is_last_look:
@@ -45,6 +47,7 @@ class _Watch:
             for handle in gone:
                 if (missed := self._missed_in(handle)) is not None:
                     return [(handle, missed)]
+            self._forget_replaced(runs)
             self._runs, self._next = runs, {run: self._after_taken.get(run, self._start) for run in runs}
             return self._take(self._listed())
         for run in list(self._next):
@@ -72,6 +75,14 @@ class _Watch:
                 run.poll(number, False)  # Raises the error that a run's follower gets.
                 raise
             return None
+
+    def _forget_replaced(self, runs: list[str]) -> None:
+        """A restored run is a restart, whose steps may differ from those that its name gave before."""
+        for run in self._uids.keys() & runs:
+            with contextlib.suppress(Missing, errors.Corrupt):  # The listing tells whether that matters.
+                if self._open(run).declared["uid"] != self._uids[run]:
+                    self._seen = {source for source in self._seen if source[1] != run}
+                    del self._uids[run], self._after_taken[run]
 
     def _listed(self) -> list[tuple[int, str]]:
         """With each run's first step that has been missed, so that the error comes in its turn."""
@@ -105,6 +116,7 @@ class _Watch:
                     self._lookout = Lookout(self._store, self._name)
                 with contextlib.suppress(Missing):  # Deleted since the listing.
                     found.append((self._open(run), number))
+                    self._uids[run] = self._open(run).declared["uid"]
         return found
 
 
