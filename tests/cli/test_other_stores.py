@@ -5,12 +5,14 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
 
 import numpy as np
 import pytest
 
 import tidepool
+from support.bucket import serve_bucket
 from support.build import TIDEPOOL
 from support.processes import wait_until
 from support.writing import published, save
@@ -56,6 +58,32 @@ def test_a_helper_that_has_a_shard_elsewhere_joins_unless_that_is_a_copy(make_po
         verdict = next(line for line in helper.stderr if re.search("serving as|is not the one", line))
         helper.kill()
     assert ("serving as" in verdict) != is_copy
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount of its own takes root")
+def test_a_helper_that_has_a_copy_mounted_at_a_shard_s_place_is_refused(make_pool, tmp_path):
+    pool = make_pool(3, "--store", f"shards://{tmp_path}/a|{tmp_path}/b")
+    copy = shutil.copytree(tmp_path / "b", tmp_path / "copy", ignore=IN_FLUX)
+    command = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" "$1" && shift && exec "$@"', copy,
+               tmp_path / "b", *helper_command(pool, pool.settings()["store"], tmp_path)]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as helper:
+        verdict = next(line for line in helper.stderr if re.search("serving as|is not the one", line))
+        helper.kill()
+    assert "is not the one" in verdict
+    wait_until(lambda: not list(tmp_path.glob("b/.probe-*")), what="the other helpers' files to go")
+
+
+def test_a_helper_joins_while_a_shard_is_silent(make_pool, monkeypatch, tmp_path):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", f"shards://{tmp_path}/a|{bucket.location}")
+        ended = threading.Event()
+        bucket.before_answer = lambda method, key: ended.wait()
+        try:
+            pool.run("scale", 4, timeout=30)
+        finally:
+            ended.set()
+        assert [helper["state"] for helper in pool.status()["helpers"]] == ["active"] * 4
+        pool.down()
 
 
 def test_a_running_pool_takes_a_new_store_at_its_stores_path_for_an_outage(make_pool):

@@ -11,14 +11,15 @@ import time
 import pytest
 
 import tidepool
-from cli.test_folder_identity import cluster, send  # noqa: F401
+from cli.test_folder_identity import cluster, point_at, send  # noqa: F401
 from cli.test_pool_identity import clone_folder, signal_all
-from open_bugs.expecting import expect, open_bug
+from open_bugs.expecting import expect, expect_soon, open_bug
 from support.bucket import serve_bucket
 from support.build import TIDEPOOL, run_program
 from support.cluster import SEEDS, Cluster
 from support.processes import wait_until
 from support.small_run import open_run, save
+from upgrade import sites
 
 OTHER_VALUES = """
 import sys
@@ -85,6 +86,33 @@ def test_a_bucket_that_goes_back_by_a_moment_gets_no_block(make_pool, monkeypatc
         save(run, 0)
         time.sleep(3)
         expect(not any("/steps/" in key for key in list(bucket.objects)), "the blocks to stay out of it")
+
+
+@open_bug("that release's folders have no count")
+def test_a_folder_of_release_0_3_1_gives_an_older_copy_of_its_store_no_block(tmp_path, monkeypatch):
+    with sites.new_site(tmp_path, "folder", monkeypatch) as (killed, store):
+        sites.unpack(killed, store, "68db136-folder-killed")
+        store.save(tmp_path / "real")
+        store.remove("declared")  # As in a copy that was made before that run began.
+        killed.start(*SEEDS)
+        time.sleep(5)
+        killed.kill()
+        expect(not list(store.folder.glob(".removed/*/declared/**/*.pack")), "the blocks went to the copy")
+
+
+@open_bug("that is also how a stopped pool's store is moved")
+def test_a_helper_with_a_copy_of_the_store_does_not_shut_out_a_stopped_pool(cluster, tmp_path):  # noqa: F811
+    copy = shutil.copytree(cluster.store, tmp_path / "copy")
+    cluster.start(*SEEDS)
+    save(open_run(cluster.file, run="r"), 0)
+    cluster.drain(*SEEDS)
+    store = cluster.store
+    point_at(cluster, copy)
+    cluster.spawn("s1")
+    time.sleep(3)
+    point_at(cluster, store)
+    cluster.spawn("s2", "s3")
+    expect_soon(lambda: cluster.serves("s2") and cluster.serves("s3"), 6, "those with the store to serve")
 
 
 @open_bug("its note stays in the first store")

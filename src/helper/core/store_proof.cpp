@@ -46,14 +46,22 @@ Result<> remove_file(Store& store, ProofFile file) {
   return wherever(store, file, [&](Store& part) { return part.remove(key_of(file)); });
 }
 
-Result<uint64_t> leave_file(Store& store, ProofFile file) {
-  const auto leave = [&](Store& part) { return part.put(key_of(file), {}); };
+// It names the `shards` that have it already. A catalog that is full may still take an empty file.
+Result<uint64_t> leave_file(Store& store, ProofFile file, const ShardProof::Ids& shards) {
+  const auto leave = [&](Store& part) {
+    const bool has_named = !shards.empty() && part.put(key_of(file), {Buffer(serialize(shards))});
+    return has_named ? Result<>() : part.put(key_of(file), {});
+  };
   return wherever(store, file, leave).and_then([&] { return hash_store_id(store); });
 }
 
-Result<> find_file(Store& store, ProofFile file) {
-  return wherever(store, file, [&](Store& part) {
-    return part.read_all(key_of(file)).map([](const Buffer& /*empty*/) {});
+Result<ShardProof::Ids> find_file(Store& store, ProofFile file) {
+  Buffer names;
+  const auto read = [&](Store& part) {
+    return part.read_all(key_of(file)).map([&](Buffer&& contents) { names = std::move(contents); });
+  };
+  return wherever(store, file, read).and_then([&] {
+    return names.empty() ? ShardProof::Ids() : deserialize<ShardProof::Ids>(names.span());
   });
 }
 
@@ -156,9 +164,9 @@ bool StoreProof::may_become_anchor() const {
          node_.loop.now() >= *unanswered_since_ + allowing_for_store(kPatienceWithLast);
 }
 
-template <class T>
-Inbox<Result<T>> StoreProof::in_store(Result<T> (*work)(Store&, ProofFile), ProofFile file) {
-  const Inbox<Result<T>> outcome(node_.loop);
+template <class Work>
+Inbox<std::invoke_result_t<Work, Store&, ProofFile>> StoreProof::in_store(Work work, ProofFile file) {
+  const Inbox<std::invoke_result_t<Work, Store&, ProofFile>> outcome(node_.loop);
   offload(
       workers_.unheld(), Lane::kProof,
       [work, &store = workers_.gate().behind(), file] { return work(store, file); }, outcome);
@@ -177,7 +185,11 @@ void StoreProof::on_find(const FindProof& request, const Caller& caller) {
 
 Task<> StoreProof::find_for(FindProof request, Caller caller) {
   using enum FindProof::Reply;
-  const Result<> found = co_await in_store(find_file, request.file);
+  Result<ShardProof::Ids> found = co_await in_store(find_file, request.file);
+  if (found && !found->empty()) {
+    const ShardProof::Ids lacking = co_await shards_.find_lacking(*found, key_of(request.file));
+    if (!lacking.empty()) found = fail(Code::kNotFound, "shard {} lacks it", lacking.front());
+  }
   const HelperEntry asker{.identity = {.incarnation = request.from}, .wire_version = kWireVersion};
   if (node_.directory.state_of(asker) == HelperState::kSilent) {
     const KvTransaction absent{.unchanged = {{keys::alive(request.from), 0}}};
@@ -226,16 +238,20 @@ Task<> StoreProof::keep_proved() {
 
 Task<> StoreProof::attempt() {
   const ProofFile file{node_.loop.random(), may_have_other_shards()};
-  const Result<> left = co_await write(file);
+  const ShardProof::Ids shards =
+      ever_proved_ || file.is_on_every_shard ? ShardProof::Ids() : shards_.shards();
+  const Result<> left = co_await write(file, shards);
   workers_.gate().set_trouble(left ? "" : left.error().message);
   const HelperEntry anchor = node_.directory.anchor();
   Verdict verdict;
   if (left && !file.is_on_every_shard && may_have_other_shards()) {  // The anchor has changed meanwhile.
     in_store(remove_file, file);
+    shards_.remove(shards, key_of(file));
     co_return;
   }
   if (left) verdict = co_await show(file);
   const Inbox<Result<>> removal = in_store(remove_file, file);
+  shards_.remove(shards, key_of(file));
   if (!left) {
     co_await join_if_all_fail(left.error());
     unanswered_since_.reset();
@@ -263,9 +279,11 @@ Task<> StoreProof::attempt() {
   }
 }
 
-Task<Result<>> StoreProof::write(ProofFile file) {
+Task<Result<>> StoreProof::write(ProofFile file, ShardProof::Ids shards) {
+  if (!shards.empty()) shards = co_await shards_.leave(shards, key_of(file));
   const Instant began = node_.loop.now();
-  const Inbox<Result<uint64_t>> writing = in_store(leave_file, file);
+  const auto leave = [shards](Store& store, ProofFile own) { return leave_file(store, own, shards); };
+  const Inbox<Result<uint64_t>> writing = in_store(leave, file);
   for (;;) {
     const std::optional<Result<uint64_t>> left = co_await writing.within(kJoinPatience);
     write_time_ = std::min(node_.loop.now() - began, kLongestWrite);

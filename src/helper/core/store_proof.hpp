@@ -3,11 +3,12 @@
 // the same must find. Until then its gate is shut. When the anchor changes, all begin again. Its
 // entry outlasts it, and only a helper whose store has the same id can follow it.
 //
-// A shard may be away, so the file goes only to the catalog. But a helper that knows the store by another
-// location than the anchor may have the former place of a shard that was moved, so it writes to all.
+// A shard may be away, so only the catalog must have the file: see helper/core/shard_proof.hpp. But a helper
+// that knows the store by another location than the anchor may have the former place of a shard that was
+// moved, so it needs all.
 #pragma once
 
-#include "helper/core/store_gate.hpp"
+#include "helper/core/shard_proof.hpp"
 #include "helper/node/node.hpp"
 
 namespace tp {
@@ -70,7 +71,7 @@ class StoreProof {
   void update();
   Task<> keep_proved();
   Task<> attempt();
-  Task<Result<>> write(ProofFile file);
+  Task<Result<>> write(ProofFile file, ShardProof::Ids shards);
   Task<> join_if_all_fail(Error trouble);
   Task<bool> works_for_a_fellow(Duration patience);
   Task<> compare_with_fellows();
@@ -83,11 +84,12 @@ class StoreProof {
   Task<> find_for(FindProof request, Caller caller);
   Task<> part_from(Identity stranger, Revision anchored);
   Task<> try_for_askers();
-  template <class T>
-  Inbox<Result<T>> in_store(Result<T> (*work)(Store&, ProofFile), ProofFile file);
+  template <class Work>
+  Inbox<std::invoke_result_t<Work, Store&, ProofFile>> in_store(Work work, ProofFile file);
 
   Node& node_;
   HeldWorkers& workers_;
+  ShardProof shards_{node_.loop, workers_};
   std::string location_;
   Incarnation anchor_{};
   uint64_t store_ = 0;
