@@ -11,7 +11,7 @@ A review found 20 tests and promises that had been made weaker between releases 
 | Rival proposers beside rival drivers | Two searches are back in CI. Four are in `huge.cases`, and hold in hashed searches |
 | 1,200 ranks on one core | Back. Every block must be saved. It found that [some end in doubt](bugs/starved-ranks-answered-late.md), so it has ceilings for that and for lateness |
 | A long backlog | Back as it was |
-| Gaps under a plain launcher | See [the jobs that exit with 0](../README.md#wrong-answers) |
+| Gaps under a plain launcher | See [the jobs that exit with 0](bugs/plain-launch-passes-with-a-gap.md) |
 | `status` right after `failures` and `up` | Asserted at once again |
 | An empty plug-in folder | At most one helper may put off over three steps, and steps must appear before a backup's turn |
 | Reports on users | 40 users who start together on 512 helpers may cause four reports a helper. They cause three |

@@ -28,7 +28,23 @@ An idle run loses its roster, and takes no note. So each appender leaves a note 
 | Always wait for the store | A code that appends each step would stop in an outage, while sends go on. |
 | Ask etcd for a later run | A finished run leaves it at once. |
 
-Each `Open` for writing now costs its rank 0 a listing of the simulation's runs, as an append does. A run of another pool, or one that is not ADIOS2's, leaves no note. It supersedes the open run's later steps, as any newer run does those of a job that is still writing.
-With the store up, the append would have followed it, so that case is open (`test_an_append_waits_for_the_store_if_a_plain_writer_has_begun_the_simulation_anew`). The helper that declares a run could leave the note for any writer of its own pool.
+Each `Open` for writing now costs its rank 0 a listing of the simulation's runs, as an append does.
 
 **Tests.** `test_an_append_waits_for_the_store_if_another_program_has_rewritten_the_file` and the one after it.
+
+## A rewrite that leaves no note
+
+A run of another pool, or one that is not ADIOS2's, leaves no note. An append in an outage went into the superseded run, and the job exited with 0.
+
+**No append can get that right.** A writer of another pool touches only the store. While that is down, the job and its pool see the same whether or not there has been one. So the append either always waits, or sometimes goes into a superseded run, whose steps cannot be given other numbers afterwards.
+
+**Fix.** It goes on, and rank 0 asks the store in the background until it answers. If the simulation has a newer run then, rank 0 says which run has the steps, and exits with 120. Its exit waits for the answer, unless the job fails anyway.
+The question is repeated at least every 10 s. So a run that begins just after the outage fails the job too, though it may have come after the append.
+
+| Rejected | Why |
+|---|---|
+| Fail the next `Open` or `Close` | There may be none, and an error in one rank would hang the others. |
+| Let the helper that declares a run leave the note | It does nothing for another pool. |
+| Drop the notes, now that there is this check | Where there is a note, the append lands in the right place and the job succeeds. |
+
+**Tests.** `test_a_job_fails_if_it_has_appended_in_an_outage_to_a_superseded_run` and the one after it.

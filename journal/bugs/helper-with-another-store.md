@@ -26,8 +26,14 @@ Passing only the awaited records on was considered, and would have left the ledg
 The test is `test_a_newcomer_with_another_store_does_not_shut_out_a_killed_pool`.
 
 **After a clean stop** the first store still counted, since a pool got a new store by just the same steps. Now [etcd keeps the store's id](../generation.md), and a new store takes `tidepool take-over`. The test is `test_a_helper_with_the_wrong_store_does_not_shut_out_a_stopped_pool`.
-A copy of a stopped pool's store has its id, and is how a store is moved or restored, so it still counts if its helper starts first.
 
 **Tests.** `tests/cli/test_other_stores.py`, `tests/cli/test_missing_mounts.py`, `tests/faults/test_cut_off_newcomer.py`, and the full store in `tests/store/test_slow_restart.py`.
 
 **Cost.** A join takes a write, a read and a removal in each shard, and one call. After a power loss, helpers that start within 5 s wait that long for the store if two others stay dark.
+
+## Still open
+
+A copy of a stopped pool's store has its id, and a folder that has drained has no count. So the copy counts if its helper starts first, and the helpers with the real store are refused. The test is `test_a_helper_with_a_copy_of_the_store_does_not_shut_out_a_stopped_pool`.
+Nothing is deleted from the real store, and one helper alone saves no block. But if several have the copy, jobs go on from what it has, and their steps go there.
+
+These are also the steps by which a stopped pool's store is moved or restored. A count in etcd, raised as the last helper drains, would tell an older copy from a whole one, and then only the older would need `take-over`.
