@@ -11,7 +11,7 @@ import time
 import pytest
 
 import tidepool
-from cli.test_folder_identity import cluster, point_at, send  # noqa: F401
+from cli.test_folder_identity import cluster, log_of, point_at, send  # noqa: F401
 from cli.test_pool_identity import clone_folder, signal_all
 from open_bugs.expecting import expect, expect_soon, open_bug
 from support.bucket import serve_bucket
@@ -92,12 +92,12 @@ def test_a_bucket_that_goes_back_by_a_moment_gets_no_block(make_pool, monkeypatc
 def test_a_folder_of_release_0_3_1_gives_an_older_copy_of_its_store_no_block(tmp_path, monkeypatch):
     with sites.new_site(tmp_path, "folder", monkeypatch) as (killed, store):
         sites.unpack(killed, store, "68db136-folder-killed")
-        store.save(tmp_path / "real")
         store.remove("declared")  # As in a copy that was made before that run began.
         killed.start(*SEEDS)
-        time.sleep(5)
-        killed.kill()
-        expect(not list(store.folder.glob(".removed/*/declared/**/*.pack")), "the blocks went to the copy")
+        deadline = time.monotonic() + 30
+        while time.monotonic() < deadline:
+            expect(not any(store.folder.glob(".removed/*/declared/**/*.pack")), "the blocks went to the copy")
+            time.sleep(0.1)
 
 
 @open_bug("that is also how a stopped pool's store is moved")
@@ -109,7 +109,7 @@ def test_a_helper_with_a_copy_of_the_store_does_not_shut_out_a_stopped_pool(clus
     store = cluster.store
     point_at(cluster, copy)
     cluster.spawn("s1")
-    time.sleep(3)
+    wait_until(lambda: cluster.serves("s1") or "not joining" in log_of(cluster, "s1"), what="its verdict")
     point_at(cluster, store)
     cluster.spawn("s2", "s3")
     expect_soon(lambda: cluster.serves("s2") and cluster.serves("s3"), 6, "those with the store to serve")

@@ -49,13 +49,13 @@ void leave_for_good(Writer& writer, Duration limit) {
 
 tidepool_status print_losses(tidepool_pool& pool, bool failing, Duration limit) noexcept {
   return print_failure([&] {
+    pool.blind_appends.settle(failing ? 0s : limit);
     // That a failing program leaves its last step incomplete is no news.
     if (failing) {
       (void)pool.writer.wait(limit, true);
     } else {
       leave_for_good(pool.writer, limit);
     }
-    pool.blind_appends.settle(failing ? 0s : limit);
     return pool.writer.take_losses();
   });
 }
