@@ -176,6 +176,7 @@ def test_a_disk_that_the_store_shares_with_the_helpers_recovers(shared_disk, mak
 
 def test_a_shared_disk_that_staging_has_filled_needs_no_deletion(shared_disk, make_pool, tmp_path):
     """Each record is staged twice and stored once."""
+    run_program("mount", "-o", "remount,size=65m", shared_disk)  # The votes' second reserves take 0.75 MiB.
     pool, shim = make_pool(0), Shim(tmp_path / "rule")
     pool.dir.mkdir()
     (pool.dir / "helpers").symlink_to(shared_disk)
