@@ -89,6 +89,7 @@ TEST(Expression, SaysWhereAndWhyItIsRefused) {
            {"1e999 * u", "out of range"},
            {"`u", "closing backquote"},
            {"2 * max(u)", "at character 5, \"max(u)\": there is no such function"},
+           {"where(u & 4, 1, 0)", "joins conditions, not bits"},
            {"qcriterion(u)", "takes 2 or 3 arguments, not 1"},
            {"1 + pi", "names no field"}})
     EXPECT_THAT(refusal_of(text), HasSubstr(message)) << text;

@@ -1,4 +1,6 @@
 // Repair in a burst that presses on the helpers.
+#include <gtest/gtest-spi.h>
+
 #include "publish/holder_pool.hpp"
 
 namespace tp::testing {
@@ -62,6 +64,37 @@ TEST_F(RepairInABurst, RecordsThatAreStoredMeanwhileAreStillLentToIt) {
   EXPECT_EQ(pool.count("stripe_copied"), 0);
   pool.wait(15s);
   EXPECT_LT(pool.holders[1].disk.held().size(), kStripes);
+}
+
+// The first helper held what a link copies in 1.5 s, so the second may go 2 s and three times that later.
+size_t lost_to_a_second_loss_in_a_burst(bool is_pressed) {
+  HolderPool pool("abcdef");
+  for (Holder& holder : pool.holders) holder.intake_is_busy = true;
+  pool.hang_store();
+  for (int i = 0; i < 150; ++i) pool.save(0, 3, kBytes);
+  for (Holder& holder : pool.holders) {
+    holder.intake_is_busy = is_pressed;
+    holder.site.link_bytes_per_second = 2e6;
+  }
+  const auto burst = [&](Duration time) {
+    for (; time > 0s; time -= 40ms) pool.save(3, 4, 2 * kBytes);
+  };
+  burst(500ms);
+  pool.destroy(0);
+  burst(7s);
+  pool.destroy(3);
+  for (Holder& holder : pool.holders) holder.intake_is_busy = false;
+  return pool.lost().size();
+}
+
+TEST(Repair, HelpersMayBeLostInTurnBesideNewBlocksWhileTheStoreHangs) {
+  EXPECT_EQ(lost_to_a_second_loss_in_a_burst(false), 0);
+}
+
+// A known issue: journal/bugs/repair-yields-past-its-promise.md.
+TEST(Repair, ExpectedFailureHelpersMayBeLostInTurnInABurstWhileTheStoreHangs) {
+  const size_t lost = lost_to_a_second_loss_in_a_burst(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
 }
 
 // The answers take 5 s on the one link, and each may take 2 s.

@@ -30,18 +30,23 @@ Task<> swing(Scene& scene, size_t& domains, bool is_timed) {
   }
 }
 
-// One record of each pack stays until the store has answered. A backlog of over half a cache gets a third
-// copy.
+// One record of each pack stays until the store has answered. A third copy is in order only as often as
+// a helper has made one for a backlog.
 void surplus_copies_have_gone(Scene& scene) {
   size_t blocks = 0;
   size_t surplus = 0;
-  const bool is_large = scene.cluster.limits().cache_bytes < HelperConfig().cache_bytes;
+  uint64_t reinforced = scene.scheduler.counters["record_reinforced"];
+  for (const Host* host : scene.cluster.running())
+    reinforced += host->lives.back().helper->report().counters["record_reinforced"];
   for (const Version& version : scene.history.versions) {
     size_t copies = 0;
     for (const Host* host : scene.cluster.running())
       copies += std::ranges::count(host->records.held(), version.label);
     blocks += version.saved ? 1 : 0;
-    surplus += copies - std::min<size_t>(copies, (is_large ? kMostFailures : scene.failures) + 1);
+    const size_t extra = copies - std::min<size_t>(copies, scene.failures + 1);
+    const size_t excused = extra > 0 && reinforced > 0 ? 1 : 0;
+    reinforced -= excused;
+    surplus += extra - excused;
   }
   const size_t most = scene.cluster.running().size();
   scene.scheduler.require(surplus <= most, "surplus_copies_go", "{} blocks have {} copies too many", blocks,

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -116,6 +117,16 @@ def test_a_step_that_does_not_fit_says_why_and_keeps_its_raw_data(shared_pool):
     wait_for_steps(tidepool.results(shared_pool.store)["unfit"], [1, 2])
 
 
+def test_a_misspelt_name_keeps_the_raw_data(shared_pool):
+    def put(step, number):
+        step.put("dt", 0.5, drop_snapshots=True)
+        if number % 2 == 0:
+            step.put("u", np.ones(4), drop_snapshots=True)
+
+    derive(shared_pool, "misspelt", {"square": Derived("U**2")}, put, range(4))
+    wait_for_steps(tidepool.results(shared_pool.store)["misspelt"], [0, 2])
+
+
 def test_components_named_axes_holes_and_scalars(shared_pool):
     velocity, heights = noise((6, 7, 8, 3)), np.array([0, 1, 3, 4, 8, 9, 11, 15.0])
     masked = noise((6, 7, 8), seed=1)
@@ -174,10 +185,46 @@ def test_a_declared_field_that_is_not_due_is_left_out(shared_pool):
     assert [list(run[number]["sum"][...]) for number in run.steps()] == [[20] * 3, [40] * 3]
 
 
+@pytest.mark.parametrize("has_static", [False, True])
+@pytest.mark.parametrize("series, result, due", [("derived", "twice", [1, 7, 13, 19]),
+                                                 ("over2", "u_max", [0, 6, 12, 18])])
+def test_a_follower_passes_over_what_is_left_out(shared_pool, series, result, due, has_static):
+    def follow():
+        run = tidepool.results(shared_pool.store).wait(f"{name}.{series}", timeout=120, any_job=True)
+        steps = run.follow(timeout=120)
+        return {step.number: step[result][0] for step in steps if "twice_problem" not in step}
+
+    name = f"sparse-{series}-{has_static}"
+    with ThreadPoolExecutor() as threads, tidepool.connect(shared_pool.file) as client:
+        live = threads.submit(follow)
+        sim = client.open(name, writer=0, writers=1, derive={"twice": Derived("2 * u")})
+        for number in range(24):
+            with sim.step(number) as step:
+                step.put("dt", 0.5)
+                if has_static and number == 0:
+                    step.put("mask", np.ones(3), static=True)
+                if number % 6 == 1:
+                    step.put("u", np.ones(3), max_over=2)
+        sim.finish(number)
+    assert live.result() == follow() == dict.fromkeys(due, 2 if series == "derived" else 1)
+
+
+def test_a_smaller_field_is_differentiated_on_the_grid_of_the_largest(shared_pool):
+    def put(step, number):
+        step.put("pi", np.full((2, 3), 3.0), spacing=(1, 10))
+        step.put("same", np.arange(3.0), spacing=[10])
+        step.put("plain", np.arange(3.0))
+
+    step = derive(shared_pool, "rows", {"d": Derived("`pi` * (ddx(same) + ddx(plain))")}, put)[0]
+    assert_allclose(step["d"][...], 0.6)
+
+
 @pytest.mark.parametrize("wishes, cause", [
     ({"d": Derived("u + * 2")}, "derived field 'd': at character 5"), ({"d": Derived("uu")}, 'no field "uu"'),
     ({"d": Derived("ddz(u)")}, "no axis z"), ({"d": Derived("u + line")}, "does not fit"),
     ({"d": Derived("ddx(u * coarse)")}, "differ in their spacing along x"),
+    ({"d": Derived("u * ddx(row)")}, "'row' is differentiated on the grid of 'u'"),
+    ({"d": Derived("u * pi")}, "pi is a field too"),
     ({"d": Derived("pair")}, r"pair\[0\] to pair\[1\]"), ({"d": Derived("wave")}, "complex"),
     ({"d": Derived("u", store=False, mean_over=2)}, "drop_snapshots"), ({"d": "u"}, "tidepool.Derived"),
     ({"d": Derived("u", abs_error=1, rel_error=0.1)}, "exactly one"),
@@ -186,6 +233,7 @@ def test_a_declared_field_that_is_not_due_is_left_out(shared_pool):
 def test_a_bad_one_is_refused_at_open(shared_pool, wishes, cause):
     fields = {"u": Field((3, 4), "int8", 1), "line": Field((3,), "int8", 1),
               "coarse": Field((3, 4), "int8", 1, spacing=(1, 2)),
+              "row": Field((4,), "int8", 1, spacing=(10,)), "pi": Field((3, 4), "int8", 1),
               "pair": Field((3, 4), "int8", 1, components=2),
               "wave": Field((4,), "complex64", 1, lossless=True)}
     with tidepool.connect(shared_pool.file) as client, pytest.raises(tidepool.Invalid, match=cause):

@@ -217,6 +217,9 @@ Result<uint32_t> add_call(const SyntaxNode& node, const Ids& arguments, TermList
                 fmt::join(std::set{meaning.least, meaning.most}, " or "), meaning.most > 1 ? "s" : "",
                 arguments.size());
   }
+  const auto is_number = [&](uint32_t id) { return list[id].op == Op::kNumber; };
+  if ((node.name == "and" || node.name == "or") && std::ranges::any_of(arguments, is_number))
+    return fail(Code::kInvalid, "it joins conditions, not bits: write flags & 4 as floor(flags / 4) % 2");
   const uint32_t id = meaning.build(list, arguments);
   if (list.nested_derivatives(id) <= kMaxNestedDerivatives) return id;
   return fail(Code::kInvalid, "derivatives are nested more than {} deep", kMaxNestedDerivatives);

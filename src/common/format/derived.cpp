@@ -20,6 +20,20 @@ Result<FittedOperand> find_operand(const expression::Operand& operand, std::span
               components - 1);
 }
 
+// Models of the atmosphere have a field `pi`.
+Result<> check_constants(std::string_view text, std::span<const FieldSpec> fields) {
+  return expression::parse(text).and_then([&](const std::vector<expression::SyntaxNode>& nodes) -> Result<> {
+    for (const expression::SyntaxNode& node : nodes) {
+      if (node.kind != expression::SyntaxNode::Kind::kName || node.component || node.name != "pi" ||
+          !std::ranges::binary_search(fields, node.name, {}, &FieldSpec::name))
+        continue;
+      return fail(expression::error_at(
+          text, node.position, "pi is a field too: write `pi` in backquotes, or the number in digits"));
+    }
+    return {};
+  });
+}
+
 // Of a Point's five.
 std::optional<size_t> axis_named(const FieldSpec& field, std::string_view name) {
   const std::vector<FieldAxis> axes = axes_of(field);
@@ -78,20 +92,38 @@ Result<> check_spacing(const std::set<const FieldSpec*>& fields, size_t axis) {
   return {};
 }
 
+// Smaller fields are differentiated on the grid of a full one, so a spacing that they state must be its.
+Result<> check_spacing(const std::set<const FittedOperand*>& operands, const FieldSpec& lead, size_t axis) {
+  std::set<const FieldSpec*> full;
+  for (const FittedOperand* operand : operands) {
+    if (operand->is_full) full.insert(operand->field);
+  }
+  const FieldSpec& grid = full.empty() ? lead : **full.begin();
+  for (const FittedOperand* operand : operands) {
+    const std::optional<size_t> own = operand->axes[kStackAxes + axis];
+    if (operand->is_full || !own || *own < kStackAxes || lead.shape[axis] == 1) continue;
+    const double spacing = operand->field->spacing[*own - kStackAxes];
+    if (spacing == 1 || spacing == grid.spacing[axis]) continue;
+    return fail(Code::kInvalid,
+                "'{}' is differentiated on the grid of '{}', but they differ in their spacing along {}",
+                operand->field->name, grid.name, axis_name(grid, axis));
+  }
+  return check_spacing(full, axis);
+}
+
 Result<> direct_derivatives(FittedFormula& fitted) {
   const FieldSpec& lead = *fitted.operands[fitted.lead].field;
-  std::vector<std::set<const FieldSpec*>> named;  // By each term, of the full operands.
+  std::vector<std::set<const FittedOperand*>> named;  // By each term.
   for (expression::Term& term : fitted.formula.terms) {
-    std::set<const FieldSpec*>& fields = named.emplace_back();
-    if (term.op == expression::Op::kOperand && fitted.operands[term.operand].is_full)
-      fields.insert(fitted.operands[term.operand].field);
+    std::set<const FittedOperand*>& fields = named.emplace_back();
+    if (term.op == expression::Op::kOperand) fields.insert(&fitted.operands[term.operand]);
     for (const uint32_t argument : term.arguments)
       fields.insert(named[argument].begin(), named[argument].end());
     if (term.op != expression::Op::kDerivative) continue;
     const Result<uint32_t> axis = axis_of_direction(lead, term.axis);
     if (!axis) return fail(axis.error());
     term.axis = *axis;
-    if (Result<> agrees = check_spacing(fields, *axis); !agrees) return agrees;
+    if (Result<> agrees = check_spacing(fields, lead, *axis); !agrees) return agrees;
     for (const FittedOperand& operand : fitted.operands) {
       if (operand.is_full && operand.field->stretched[*axis] && lead.shape[*axis] > kMaxStretchedPoints)
         return fail(Code::kInvalid, "a stretched axis may have {} points at most", kMaxStretchedPoints);
@@ -146,6 +178,8 @@ Result<> check_derivation(Derivation& derivation, const Declaration& run) {
 Result<FittedFormula> fit_formula(const Derivation& derivation, std::span<const FieldSpec> fields) {
   Result<expression::Formula> formula = expression::compile(derivation.expression);
   if (!formula) return fail(formula.error());
+  if (const Result<> clear = check_constants(derivation.expression, fields); !clear)
+    return fail(clear.error());
   FittedFormula fitted{std::move(*formula)};
   for (const expression::Operand& operand : fitted.formula.operands) {
     const Result<FittedOperand> found = find_operand(operand, fields);

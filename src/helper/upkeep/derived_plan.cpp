@@ -250,11 +250,20 @@ std::vector<std::string> derived_from(const Step& step) {
     return std::ranges::any_of(step.outline().ids_of(operand.field),
                                [&](uint32_t id) { return !step.outline().spec(id).is_static; });
   };
+  std::vector<std::string> all;
+  std::set<std::string> named;
   for (const Derivation& derivation : step.declaration().derived) {
     const Result<expression::Formula> formula = expression::compile(derivation.expression);
     if (!formula || std::ranges::any_of(formula->operands, is_own)) names.push_back(derivation.field.name);
+    all.push_back(derivation.field.name);
+    if (!formula) continue;
+    for (const expression::Operand& operand : formula->operands) named.insert(operand.field);
   }
-  return names;
+  const auto is_unused = [&](const OwnField& field) {
+    return field.entry->kind == ArrayKind::kBoxes && !field.spec->is_static &&
+           field.spec->over_time.longest() == 0 && !named.contains(field.spec->name);
+  };
+  return step.manifest().whole && std::ranges::any_of(fields_in(step), is_unused) ? all : names;
 }
 
 }  // namespace tp::upkeep

@@ -18,7 +18,8 @@ int64_t period_of(const FieldSpec& result, size_t axis);
 // Blocks.
 Result<> plan_derived(const Step& step, WindowPlan& plan);
 
-// Those derived fields that name one of the step's own.
+// Those derived fields that name one of the step's own. If a whole step has an array that no expression or
+// window uses, they are all: any of them may have misspelt its name.
 std::vector<std::string> derived_from(const Step& step);
 
 }  // namespace tp::upkeep

@@ -1,6 +1,7 @@
 #include "helper/upkeep/series.hpp"
 
 #include "common/format/layout.hpp"
+#include "common/store/deletions.hpp"
 #include "common/store/owners.hpp"
 #include "common/store/step_digests.hpp"
 #include "common/store/step_listing.hpp"
@@ -123,8 +124,12 @@ Result<std::optional<WindowReceipt>> settle_window(Store& store, const Run& targ
   Result<WindowReceipt> receipt = examine_window(target, index, true);
   if (!receipt || (receipt->results && !receipt->results->empty())) return receipt;
   return first_unneeded(target.store(), target.declaration())
-      .and_then([&](StepIndex first) {
+      .and_then([&](StepIndex first) -> Result<Removed> {
         const StepRange step{std::max(first, index), index + 1};
+        // Without the mark a follower takes it for expired. A full store must go on all the same.
+        const Result<> marked =
+            first > index ? Result<>() : mark_dropped(target.store(), target.id(), {&step, 1});
+        if (!marked && marked.error().code != Code::kNoSpace) return fail(marked.error());
         return remove_published(target, {&step, 1}, false);
       })
       .and_then([&](const Removed& /*empty*/) { return receipt; });

@@ -30,6 +30,15 @@ tl::unexpected<Error> missed_step(const RunId& run, int64_t number) {
       number, to_string(run));
 }
 
+bool is_run_of_windows(const Declaration& run) {
+  return is_name_of_windows(run.id.name) && run.attributes.contains(kFirstWindowAttribute);
+}
+
+bool has_only_static_fields(const WholeStep& step) {
+  return std::ranges::all_of(step.fields,
+                             [&](const WholeField& field) { return step.forms[field.form].is_static; });
+}
+
 // A follower must not take a run's removal for its end.
 tl::unexpected<Error> cut_off(const Error& error) {
   return fail(is_removal(error) ? Error{Code::kConflict, error.message} : error);
@@ -197,8 +206,7 @@ Result<RunState> Run::state() const {
       return finished ? RunState::kFinished : RunState::kClosed;
     });
   }
-  if (!is_name_of_windows(id().name) || !declaration().attributes.contains(kFirstWindowAttribute))
-    return state_of_unclosed(*store_, id());
+  if (!is_run_of_windows(declaration())) return state_of_unclosed(*store_, id());
   // Windows have no ledger. Once their source is closed, the last one is due.
   Store& store = store_->whole_store();
   const Result<std::optional<RunId>> source = find_source_of_windows(store, id());
@@ -224,13 +232,23 @@ Result<int64_t> Run::wait(int64_t from, std::chrono::milliseconds timeout, AtDel
   using std::chrono::milliseconds;
   if (begins_at_oldest_left(from)) at_deleted = AtDeleted::kPass;
   const auto started = std::chrono::steady_clock::now();
+  std::optional<int64_t> unread;
   for (Lookout lookout;;) {
     // In this order, so that a step published just before the close is not missed.
     const Result<bool> ended = closed();
     if (!ended) return cut_off(ended.error());
     const Result<std::optional<int64_t>> found = first_published(from, *ended, at_deleted);
     if (!found) return cut_off(found.error());
-    if (const std::optional<int64_t>& number = *found) return *number;
+    if (const std::optional<int64_t>& number = *found) {
+      if (!is_run_of_windows(declaration()) || number == unread || *number == INT64_MAX) return *number;
+      // A window with no result is there for a moment before it is left out.
+      const Result<SharedManifest> window =
+          numbering_->index_from(*number).and_then([&](StepIndex index) { return manifest(index); });
+      if (window && !((*window)->whole && has_only_static_fields(*(*window)->whole))) return *number;
+      if (window) from = *number + 1;
+      unread = number;  // It may have gone just now, and the next look says why.
+      continue;
+    }
     if (*ended) return fail(Code::kClosed, "{} is closed, and has no further step", to_string(id()));
 
     const auto left = timeout - duration_cast<milliseconds>(std::chrono::steady_clock::now() - started);
