@@ -79,6 +79,7 @@ TEST(Expression, SaysWhereAndWhyItIsRefused) {
   for (const auto& [text, message] : std::initializer_list<std::pair<const char*, const char*>>{
            {"", "at its end: a number, a field"},
            {"ρ + * v", "at character 5, \"* v\": a number"},
+           {"u + * \xff\xff\xffw), \xe5", "at character 5"},
            {"(u + v", "at its end: a closing bracket"},
            {"u v", "at character 3, \"v\": an operator"},
            {"sqrt(u^2)", "write a power with **"},

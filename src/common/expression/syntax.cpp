@@ -174,9 +174,13 @@ struct Build<grammar::Component> {
 Error error_at(std::string_view text, size_t position, std::string_view cause) {
   if (position >= text.size()) return {Code::kInvalid, fmt::format("at its end: {}", cause)};
   const auto starts_a_character = [](char byte) { return (static_cast<uint8_t>(byte) & 0xC0U) != 0x80; };
-  return {Code::kInvalid, fmt::format("at character {}, {:?}: {}",
+  // fmt's own quoting aborts on bytes that are not UTF-8.
+  constexpr size_t kShownBytes = 16;
+  size_t end = std::min(text.size(), position + kShownBytes);
+  while (end < text.size() && !starts_a_character(text[end])) ++end;
+  return {Code::kInvalid, fmt::format("at character {}, \"{}\": {}",
                                       std::ranges::count_if(text.substr(0, position), starts_a_character) + 1,
-                                      fmt::format("{:.16}", text.substr(position)), cause)};
+                                      text.substr(position, end - position), cause)};
 }
 
 Result<std::vector<SyntaxNode>> parse(std::string_view text) {
