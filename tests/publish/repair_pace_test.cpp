@@ -185,5 +185,35 @@ TEST(Repair, HelpersSayHowMuchIsExposedAndSinceWhenUntilItIsProtected) {
   for (const size_t number : pool.running()) EXPECT_EQ(pool.holders[number].depot.exposure().bytes, 0);
 }
 
+// The first helper held what a link copies in 1.5 s, so the second may go 2 s and three times that later.
+size_t lost_to_a_second_loss_in_a_burst(bool is_pressed) {
+  constexpr size_t kBytes = 20'000;
+  HolderPool pool("abcdef");
+  for (Holder& holder : pool.holders) holder.intake_is_busy = true;
+  pool.hang_store();
+  for (int i = 0; i < 150; ++i) pool.save(0, 3, kBytes);
+  for (Holder& holder : pool.holders) {
+    holder.intake_is_busy = is_pressed;
+    holder.site.link_bytes_per_second = 2e6;
+  }
+  const auto burst = [&](Duration time) {
+    for (; time > 0s; time -= 40ms) pool.save(3, 4, 2 * kBytes);
+  };
+  burst(500ms);
+  pool.destroy(0);
+  burst(7s);
+  pool.destroy(3);
+  for (Holder& holder : pool.holders) holder.intake_is_busy = false;
+  return pool.lost().size();
+}
+
+TEST(Repair, HelpersMayBeLostInTurnBesideNewBlocksWhileTheStoreHangs) {
+  EXPECT_EQ(lost_to_a_second_loss_in_a_burst(false), 0);
+}
+
+TEST(Repair, HelpersMayBeLostInTurnInAPressingBurstWhileTheStoreHangs) {
+  EXPECT_EQ(lost_to_a_second_loss_in_a_burst(true), 0);
+}
+
 }  // namespace
 }  // namespace tp::testing

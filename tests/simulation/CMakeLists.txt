@@ -59,8 +59,6 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
   # Without the slow start of private uplinks, one seed in three would end in doubt.
   add_test(NAME simulation.slow_start COMMAND simulate --seeds 20 --jobs ${jobs} --jam)
   set_tests_properties(simulation.slow_start PROPERTIES LABELS unit TIMEOUT ${hang_s})
-  add_test(NAME simulation.peak COMMAND simulate --seeds 4 --jobs ${jobs} --peak)
-  set_tests_properties(simulation.peak PROPERTIES LABELS unit TIMEOUT ${hang_s})
   add_test(NAME simulation.herd COMMAND simulate --seeds 2 --jobs 2 --herd)
   set_tests_properties(simulation.herd PROPERTIES LABELS unit TIMEOUT ${hang_s})
 endif()

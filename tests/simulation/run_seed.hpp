@@ -53,7 +53,6 @@ enum class Plot : uint8_t {
   kStarvedRanks,
   kStarvedPool,
   kLostDomain,
-  kPeak,
   kMendedDisk,
 };
 

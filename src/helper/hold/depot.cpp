@@ -7,7 +7,6 @@
 namespace tp {
 namespace {
 
-constexpr Duration kLongestLoan = 15s;
 constexpr const char* kNotThisHelper = "another helper has its address";
 
 }  // namespace
@@ -24,12 +23,12 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
       write_back_(node, journal_, holdings_, stripes_, late_files_, users, std::move(hooks.intake_load)),
       watchlist_(node, holdings_, write_back_),
       watch_(node, holdings_, write_back_, watchlist_, presence_),
-      parity_watch_(node, holdings_, stripes_, presence_, std::bind_front(&Repair::yields, &repair_)),
+      parity_watch_(node, holdings_, stripes_, presence_),
       take_over_(node, holdings_, stripes_, watchlist_),
-      repair_(node, holdings_, stripes_, presence_, watchlist_, take_over_, passing_on_, write_back_,
+      repair_(node, holdings_, stripes_, presence_, watchlist_, take_over_, passing_on_,
               hooks.copy_elsewhere),
       rebuilder_(node, holdings_, stripes_, presence_, take_over_, write_back_.room(), write_back_.shards(),
-                 late_files_, repair_),
+                 late_files_),
       spares_(node, holdings_, stripes_, presence_, watch_, disk_watch_),
       reinforcer_(node, holdings_, stripes_, presence_, write_back_, hooks.copy_elsewhere,
                   std::bind_front(&Repair::is_busy, &repair_)) {
@@ -41,8 +40,6 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
     reinforcer_.start();
   };
   holdings_.on_left = stripes_.on_left = std::bind_front(&Bequests::note_left, &bequests_);
-  holdings_.on_loan = std::bind_front(&Loans::keep, &loans_);
-  watchlist_.repair_yields = std::bind_front(&Repair::yields, &repair_);
   stripes_.on_doubt = [this] { repair_.wake(); };
   passing_on_.on_order = [this] { repair_.wake(); };
   watchlist_.on_change = [this] {
@@ -129,7 +126,6 @@ void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done
   for (const Record& record : records) bytes += record.header.body_size();
   auto on_synced = admit(bytes, room, std::move(done));
   if (!on_synced) return;
-  if (!is_repair) repair_.note_new_bytes(bytes);
   const std::vector<HeldRef> added = holdings_.add(std::move(records), std::move(on_synced));
   for (const HeldRef& held : added) held->is_repair = is_repair;
   watch_.await_placing(added);
@@ -143,7 +139,6 @@ void Depot::hold(const Stripe& stripe, std::function<void(Result<>)> done, const
   auto on_synced = admit(stripe.parity.size(), room, std::move(done));
   if (!on_synced) return;
   node_.count("stripes_held");
-  if (partners.empty()) repair_.note_new_bytes(stripe.parity.size());
   stripes_.add(stripe, partners, std::move(on_synced));
   if (holdings_.crowded()) write_back_.wake();
 }
@@ -214,13 +209,12 @@ void Depot::on_still_holding(const StillHolding& question, const Caller& caller)
   if (!can_answer(question.to, caller)) return;
   StillHolding::Reply reply;
   std::map<StepName, std::vector<HeldRef>> by_step;
-  for (const auto& [step, version, stripe, row, is_wanted] : question.items) {
+  for (const auto& [step, version, stripe, row] : question.items) {
     if (row >= kMaxStripeRows) return caller.refuse({Code::kInvalid, "a stripe has no such parity"});
     const HeldRef held = holdings_.find(step, version);
     StillHolding::Word& word = reply.emplace_back();
     if (!held || !held->is_on_disk()) continue;
     by_step[step].emplace_back(held)->add_parity(question.from, row);
-    if (is_wanted) held->wanted_until = node_.loop.now() + kLongestLoan;
     held->askers.at(row) = {question.from, stripe};
     const Held::Asker& other = held->askers.at(1 - row);
     word = {true, static_cast<uint32_t>(held->partners_with_copies().size()),
@@ -239,10 +233,6 @@ void Depot::on_fetch(const FetchRecord& request, const Caller& caller) {
   if (!can_answer(request.to, caller)) return;
   if (request.parity_of)
     return scope_.spawn(answer_fetch(stripes_.find(request.step, *request.parity_of), caller));
-  for (const auto& loan :
-       {loans_.find(request.step, request.record), write_back_.kept().find(request.step, request.record)}) {
-    if (loan) return scope_.spawn(answer_fetch(*loan, caller));
-  }
   scope_.spawn(answer_fetch(holdings_.find(request.step, request.record), caller));
 }
 
@@ -250,14 +240,6 @@ Task<> Depot::answer_fetch(StripeRef held, Caller caller) {
   if (!held) co_return caller.refuse({Code::kNotFound, "the helper cannot give the parity"});
   const Result<Stripe> stripe = co_await stripes_.load(held);
   stripe ? caller.reply_with_payload(encode_stripe(*stripe)) : caller.refuse(stripe.error());
-}
-
-Task<> Depot::answer_fetch(Journal::EntryId loan, Caller caller) {
-  const Inbox<Result<Buffer>> read(node_.loop);
-  journal_.read(loan, read.sink());
-  node_.count("loan_read");
-  const Result<Buffer> record = co_await read;
-  record ? caller.reply_with_payload({*record}) : caller.refuse(record.error());
 }
 
 Task<> Depot::answer_fetch(HeldRef held, Caller caller) {
@@ -336,7 +318,6 @@ void Depot::on_take_stripe(const TakeStripe& request, const Caller& caller, cons
 void Depot::drain() {
   write_back_.drain();
   stripes_.drop_spent();
-  loans_.end_all();
   for (const StepName& step : holdings_.steps()) {
     const std::vector<HeldRef> records = holdings_.of(step);
     for (const HeldRef& held : records) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "helper/hold/copy_desk.hpp"
-#include "helper/hold/loans.hpp"
 #include "helper/hold/parity_watch.hpp"
 #include "helper/hold/partner_watch.hpp"
 #include "helper/hold/rebuilder.hpp"
@@ -90,7 +89,6 @@ class Depot {
   Task<> rebuild_and_flush(Flush request, Caller caller);
   void on_still_holding(const StillHolding& question, const Caller& caller);
   void on_fetch(const FetchRecord& request, const Caller& caller);
-  Task<> answer_fetch(Journal::EntryId loan, Caller caller);
   Task<> answer_fetch(HeldRef held, Caller caller);
   Task<> answer_fetch(StripeRef held, Caller caller);
   void on_given_up(const GivenUp& notice, const Caller& caller);
@@ -104,7 +102,6 @@ class Depot {
   WatchedJournal journal_;
   Holdings holdings_;
   Stripes stripes_;
-  Loans loans_{node_, journal_, holdings_};
   DiskWatch disk_watch_;
   Scrubber scrubber_;
   UnreadableRecords unreadable_;

@@ -170,8 +170,7 @@ void Holdings::uncache(Held& held) {
 void Holdings::drop(const HeldRef& held) {
   if (std::exchange(held->role, Held::Role::kGone) == Held::Role::kGone) return;
   uncache(*held);
-  if (const std::optional<Journal::EntryId> entry = std::exchange(held->entry, std::nullopt))
-    held->stored && held->wanted_until > node_.loop.now() ? on_loan(*held, *entry) : journal_.release(*entry);
+  if (held->entry) journal_.release(*std::exchange(held->entry, std::nullopt));
   --count_;
   held_bytes_ -= held->size;
   if ((held_by_run_[held->step.run] -= held->size) == 0) held_by_run_.erase(held->step.run);

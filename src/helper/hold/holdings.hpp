@@ -29,8 +29,7 @@ struct Held {
   bool counts_to_pack = false;          // In the queue of the one helper that its sender chose for that.
   Instant repair_due = Instant::max();  // If it is on the watchlist.
   Instant exposed_since = Instant::max();
-  Instant lacks_since = Instant::max();   // A copy.
-  Instant wanted_until = Instant::min();  // For the rebuilding of another record of its stripe.
+  Instant lacks_since = Instant::max();  // A copy.
   Attempts copying;
   Role role = Role::kUnplaced;
   bool stored = false;     // Why it is gone.
@@ -154,7 +153,6 @@ class Holdings {
   [[nodiscard]] uint64_t cached_bytes() const { return cached_bytes_; }
 
   std::function<void(const StepName&, const Holders& heirs)> on_left;
-  std::function<void(const Held&, Journal::EntryId)> on_loan;  // It takes over the entry.
   std::function<void(Held&)> on_recovered = [](Held& /*held*/) {};
 
  private:

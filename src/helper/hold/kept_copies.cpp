@@ -19,21 +19,13 @@ void KeptCopies::keep(const StepName& step, const std::string& pack, std::span<c
   if (node_.draining() || holdings_.crowded() || count_ > kMostRecords / 4) return;
   for (const HeldRef& held : records) {
     if (!held->is_on_disk()) continue;
-    if (held->wanted_until > node_.loop.now()) wanted_[step][held->version] = *held->entry;
     steps_[step][pack].push_back(*std::exchange(held->entry, std::nullopt));
     ++count_;
   }
   if (!steps_.empty() && !std::exchange(is_watching_, true)) scope_.spawn(watch());
 }
 
-std::optional<Journal::EntryId> KeptCopies::find(const StepName& step, const RecordVersion& record) const {
-  const auto wanted = wanted_.find(step);
-  if (wanted == wanted_.end() || !wanted->second.contains(record)) return std::nullopt;
-  return wanted->second.at(record);
-}
-
 void KeptCopies::release(const StepName& step) {
-  wanted_.erase(step);
   const auto kept = steps_.extract(step);
   if (!kept) return;
   for (const auto& [pack, entries] : kept.mapped()) {
@@ -54,7 +46,6 @@ void KeptCopies::bring_back(const StepName& step, const std::vector<std::string>
     auto pack = kept->second.extract(name);
     if (kept->second.empty()) steps_.erase(kept);
     if (!pack) continue;
-    wanted_.erase(step);
     count_ -= pack.mapped().size();
     scope_.spawn(hold_again(step, std::move(pack.mapped())));
   }

@@ -18,8 +18,6 @@ class KeptCopies {
   // Takes over the entries of records that are about to be dropped.
   void keep(const StepName& step, const std::string& pack, std::span<const HeldRef> records);
   [[nodiscard]] bool has(const StepName& step) const { return steps_.contains(step); }
-  // Of a record that the rebuilding of another wants: see helper/hold/loans.hpp.
-  [[nodiscard]] std::optional<Journal::EntryId> find(const StepName& step, const RecordVersion& record) const;
   void release(const StepName& step);
   void release_all();
 
@@ -42,7 +40,6 @@ class KeptCopies {
   Repack repack_;
   std::map<StepName, std::map<std::string, Entries>> steps_;  // By pack.
   size_t count_ = 0;                                          // Of entries.
-  std::map<StepName, std::map<RecordVersion, Journal::EntryId>> wanted_;
   std::multiset<StepName> returning_;
   Signal returned_{node_.loop};
   bool is_watching_ = false;

@@ -72,8 +72,7 @@ struct CanYouGive {
   Incarnation to{};
   StepName step;
   std::vector<RecordKey> keys;
-  uint32_t waited_ms = 0;  // Since their votes were decided. Holders' answers from then on count.
-  MSGPACK_DEFINE(to, step, keys, waited_ms)
+  MSGPACK_DEFINE(to, step, keys)
 };
 
 // For each record, whether the helper protects it by the parity of a stripe that lacks nothing.
@@ -190,10 +189,9 @@ struct StillHolding {
   struct Item {
     StepName step;
     RecordVersion record;
-    uint64_t stripe = 0;     // The hash of its records.
-    uint32_t row = 0;        // Of the asker's parity.
-    bool is_wanted = false;  // For a rebuild that waits for the end of a burst: see helper/hold/loans.hpp.
-    MSGPACK_DEFINE(step, record, stripe, row, is_wanted)
+    uint64_t stripe = 0;  // The hash of its records.
+    uint32_t row = 0;     // Of the asker's parity.
+    MSGPACK_DEFINE(step, record, stripe, row)
   };
   struct Word {
     bool has_it = false;

@@ -46,16 +46,14 @@ void ParityWatch::look() {
     }
     const Incarnation known = holder.incarnation.value_or(records.front().member->holder);
     holder.is_in_doubt |= known != helper->identity.incarnation;
-    const auto is_exposed = [](const Watched& one) { return one.stripe->lacks_a_record(); };
-    const bool hurry = node_.draining() || holdings_.crowded() ||
-                       (repair_yields_() && std::ranges::any_of(records, is_exposed));
-    if (is_time_to_ask(holder, hurry)) scope_.spawn(ask(disk, helper->identity, std::move(records)));
+    if (is_time_to_ask(holder)) scope_.spawn(ask(disk, helper->identity, std::move(records)));
   }
 }
 
-bool ParityWatch::is_time_to_ask(const Holder& holder, bool hurry) const {
+bool ParityWatch::is_time_to_ask(const Holder& holder) const {
   if (holder.is_asked) return false;
   if (holder.is_in_doubt || (drain_began_ && holder.asked <= *drain_began_)) return true;
+  const bool hurry = node_.draining() || holdings_.crowded();
   return node_.loop.now() - holder.asked >= (hurry ? kCrowdedSurveyInterval : kSurveyInterval);
 }
 
@@ -63,10 +61,8 @@ Task<> ParityWatch::ask(uint64_t disk, Identity helper, std::vector<Watched> rec
   Holder& holder = holders_.at(disk);
   holder = {.asked = node_.loop.now(), .is_asked = true, .incarnation = helper.incarnation};
   StillHolding question{helper.id, node_.self.incarnation, {}, node_.draining() || holdings_.crowded()};
-  const bool yields = repair_yields_();
   for (const auto& [stripe, member] : records)
-    question.items.push_back(
-        {stripe->step, member->version, stripe->hash, stripe->row, yields && stripe->lacks_a_record()});
+    question.items.push_back({stripe->step, member->version, stripe->hash, stripe->row});
   const LinkId link = node_.peers.link(helper.address);
   const Result<StillHolding::Reply> answer = co_await node_.rpc.ask(link, question, kPartnerPatience);
   holder.is_asked = false;
@@ -81,7 +77,6 @@ Task<> ParityWatch::ask(uint64_t disk, Identity helper, std::vector<Watched> rec
     } else {
       const auto& [has_it, copies, fellow] = (*answer)[i];
       member->copies = copies;
-      member->is_lent |= question.items[i].is_wanted;
       if (fellow != Incarnation{} && fellow != node_.self.incarnation)
         add_partners(stripe->fellows, {fellow});
       stripe->is_surveyed = true;

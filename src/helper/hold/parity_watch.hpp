@@ -9,13 +9,8 @@ namespace tp {
 
 class ParityWatch {
  public:
-  ParityWatch(Node& node, const Holdings& holdings, Stripes& stripes, Presence& presence,
-              std::function<bool()> repair_yields)
-      : node_(node),
-        holdings_(holdings),
-        stripes_(stripes),
-        presence_(presence),
-        repair_yields_(std::move(repair_yields)) {}
+  ParityWatch(Node& node, const Holdings& holdings, Stripes& stripes, Presence& presence)
+      : node_(node), holdings_(holdings), stripes_(stripes), presence_(presence) {}
 
   // Call it when the stripes have changed.
   void start();
@@ -35,14 +30,13 @@ class ParityWatch {
 
   Task<> run();
   void look();
-  [[nodiscard]] bool is_time_to_ask(const Holder& holder, bool hurry) const;
+  [[nodiscard]] bool is_time_to_ask(const Holder& holder) const;
   Task<> ask(uint64_t disk, Identity helper, std::vector<Watched> records);
 
   Node& node_;
   const Holdings& holdings_;
   Stripes& stripes_;
   Presence& presence_;
-  std::function<bool()> repair_yields_;
   bool running_ = false;
   std::optional<Instant> drain_began_;
   size_t unsafe_ = 0;                   // Records, at the last look.

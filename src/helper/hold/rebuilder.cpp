@@ -27,8 +27,7 @@ bool is_awaited(const HeldStripe& stripe) {
 }  // namespace
 
 Rebuilder::Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence,
-                     TakeOver& take_over, StoreRoom& room, ShardWatch& shards, LateFiles& late_files,
-                     Repair& repair)
+                     TakeOver& take_over, StoreRoom& room, ShardWatch& shards, LateFiles& late_files)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
@@ -37,7 +36,6 @@ Rebuilder::Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, Presence&
       room_(room),
       shards_(shards),
       late_files_(late_files),
-      repair_(repair),
       work_(node.loop),
       changed_(node.loop) {
   scope_.spawn(run());
@@ -64,10 +62,7 @@ bool Rebuilder::want(const Flush& request) {
 Task<Result<>> Rebuilder::await(Flush request) {
   uint64_t rounds = good_rounds_;
   for (Instant deadline = node_.loop.now() + kRebuildLimit; want(request);) {
-    const auto is_in_hand = [this](const StripeRef& one) { return is_left_to_repair(*one); };
-    if (std::exchange(rounds, good_rounds_) != good_rounds_ ||
-        std::ranges::any_of(stripes_.of(request.step), is_in_hand))
-      deadline = node_.loop.now() + kRebuildLimit;
+    if (std::exchange(rounds, good_rounds_) != good_rounds_) deadline = node_.loop.now() + kRebuildLimit;
     if (node_.loop.now() >= deadline)
       co_return fail(failure_.value_or(Error{Code::kUnavailable, "rebuilding from parity is slow"}));
     co_await changed_.until(deadline);
@@ -100,21 +95,13 @@ void Rebuilder::note_outcome(const Round& round, const Result<>& outcome) {
   changed_.notify();
 }
 
-// In a burst this would do repair's work at full speed, and after it a second time.
-bool Rebuilder::is_left_to_repair(const HeldStripe& stripe) const {
-  if (!stripe.lacks_a_record()) return false;
-  if (repair_.yields()) return true;
-  return repair_.is_busy() && !stripe.stuck_since && stripe.rebuilding.failures == 0 &&
-         std::ranges::any_of(stripe.members, &Member::is_lent);
-}
-
 // What an assembler awaits goes first. The rest take turns, oldest step first, unless repair has them in
 // hand.
 std::vector<StripeRef> Rebuilder::due_stripes() const {
   // Records that are only overdue must not take the room that is kept for repairs.
   const bool is_short = holdings_.full() && !node_.draining();
   const auto is_ready = [&](const StripeRef& one) {
-    if (!one->storing.may_begin(node_.loop.now()) || !is_due(one) || is_left_to_repair(*one)) return false;
+    if (!one->storing.may_begin(node_.loop.now()) || !is_due(one)) return false;
     return is_awaited(*one) || (!one->rebuilding.is_under_way &&
                                 (!is_short || std::ranges::any_of(one->members, &Member::is_missing)));
   };

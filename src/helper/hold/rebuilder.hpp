@@ -2,14 +2,14 @@
 // and reads from there, so it goes at the store's pace. Protecting the records meanwhile is repair's job.
 #pragma once
 
-#include "helper/hold/repair.hpp"
+#include "helper/hold/take_over.hpp"
 
 namespace tp {
 
 class Rebuilder {
  public:
   Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, TakeOver& take_over,
-            StoreRoom& room, ShardWatch& shards, LateFiles& late_files, Repair& repair);
+            StoreRoom& room, ShardWatch& shards, LateFiles& late_files);
 
   // Call it when the stripes have changed.
   void wake();
@@ -27,7 +27,6 @@ class Rebuilder {
   };
 
   Task<> run();
-  [[nodiscard]] bool is_left_to_repair(const HeldStripe& stripe) const;
   [[nodiscard]] std::vector<StripeRef> due_stripes() const;
   [[nodiscard]] std::vector<Round> next_rounds() const;
   void note_outcome(const Round& round, const Result<>& outcome);
@@ -44,7 +43,6 @@ class Rebuilder {
   StoreRoom& room_;
   ShardWatch& shards_;
   LateFiles& late_files_;
-  Repair& repair_;
   // What it last took beyond the limit for intake: for any step, and for an awaited one.
   std::array<std::vector<HeldRef>, 2> in_margin_;
   std::optional<Error> failure_;  // Of the last round.

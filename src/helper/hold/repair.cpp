@@ -9,7 +9,6 @@ constexpr size_t kLeastJobs = 3;  // Under way: one to be read, one to be sent a
 constexpr Duration kLongestCopyPause = 1s;
 constexpr Duration kLongestRebuildPause = 5s;  // Any news of the stripe's holders ends it.
 constexpr Duration kWorthALogLine = 1s;
-constexpr Duration kSharingPoll = 20ms;
 
 }  // namespace
 
@@ -18,7 +17,7 @@ bool Repair::Flow::has_room(Instant now) {
 }
 
 Repair::Repair(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, Watchlist& watchlist,
-               TakeOver& take_over, PassingOn& passing_on, const WriteBack& write_back, CopyElsewhere copy)
+               TakeOver& take_over, PassingOn& passing_on, CopyElsewhere copy)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
@@ -26,7 +25,6 @@ Repair::Repair(Node& node, Holdings& holdings, Stripes& stripes, Presence& prese
       watchlist_(watchlist),
       take_over_(take_over),
       passing_on_(passing_on),
-      write_back_(write_back),
       copy_(std::move(copy)),
       planner_(node, holdings, stripes, presence, passing_on),
       stripe_copier_(node, stripes, presence),
@@ -46,11 +44,9 @@ Task<> Repair::run() {
     return plan_.has_more ? planned_ + std::max(rest, kLookInterval) : Instant::max();
   };
   for (;;) {
-    const bool awaits_its_share = !plan_.urgent.empty() && yields();
-    co_await work_.until(
-        std::min(next_plan(), awaits_its_share ? node_.loop.now() + kSharingPoll : Instant::max()));
+    co_await work_.until(next_plan());
     if (node_.loop.now() >= next_plan()) make_plan();
-    yields() ? start_jobs_in_share() : start_jobs(plan_.urgent, urgent_);
+    start_jobs(plan_.urgent, urgent_);
     start_jobs(plan_.spreading, spreading_);
   }
 }
@@ -62,7 +58,6 @@ void Repair::make_plan() {
   plan_.has_more |= node_.draining();
   planned_ = node_.loop.now();
   is_outdated_ = false;
-  if (plan_.urgent.empty() && !is_busy()) share_.note_idle();
   if (plan_.exposure.bytes == 0 && exposed_since <= planned_ - kWorthALogLine)
     spdlog::info("its blocks are protected again, after {:.1f} s", to_seconds(planned_ - exposed_since));
 }
@@ -73,32 +68,6 @@ void Repair::start_jobs(std::deque<RepairJob>& jobs, Flow& flow) {
     jobs.pop_front();
     jobs_.spawn(run_job(std::move(job), flow));
   }
-}
-
-bool Repair::yields() {
-  return share_.applies(node_.loop.now()) && !write_back_.store_failing() && !node_.draining() &&
-         node_.directory.ring().size() > node_.directory.failures() + 1;
-}
-
-// Another helper's drain has a deadline, so its jobs go on.
-void Repair::start_jobs_in_share() {
-  std::deque<RepairJob>& jobs = plan_.urgent;
-  for (; !jobs.empty() && jobs.back().remedy == Remedy::kPassOn && urgent_.has_room(node_.loop.now());
-       jobs.pop_back())
-    jobs_.spawn(run_job(std::move(jobs.back()), urgent_));
-  while (!jobs.empty() && urgent_.jobs < kLeastJobs && share_.job_bytes() > 0) {
-    RepairJob job = jobs.front().split_off(share_.job_bytes());
-    if (jobs.front().is_empty()) jobs.pop_front();
-    jobs_.spawn(run_in_share(std::move(job)));
-  }
-}
-
-Task<> Repair::run_in_share(RepairJob job) {
-  const Instant began = node_.loop.now();
-  const uint64_t bytes = job.link_bytes();
-  share_.note_begun(bytes, began);
-  co_await run_job(std::move(job), urgent_);
-  share_.note_ended(bytes, node_.loop.now() - began);
 }
 
 Task<> Repair::run_job(RepairJob job, Flow& flow) {

@@ -5,7 +5,6 @@
 #include "common/protocol/window.hpp"
 #include "helper/hold/hooks.hpp"
 #include "helper/hold/repair_plan.hpp"
-#include "helper/hold/repair_share.hpp"
 #include "helper/hold/stripe_copier.hpp"
 #include "helper/hold/take_over.hpp"
 
@@ -14,18 +13,12 @@ namespace tp {
 class Repair {
  public:
   Repair(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, Watchlist& watchlist,
-         TakeOver& take_over, PassingOn& passing_on, const WriteBack& write_back, CopyElsewhere copy);
+         TakeOver& take_over, PassingOn& passing_on, CopyElsewhere copy);
 
   // Call it when something may have lost its protection, or a drain has begun.
   void wake();
   // Of a record with no partner, which the last plan has not seen.
   void note_bare() { plan_.bears = 0; }
-  void note_new_bytes(uint64_t bytes) {
-    share_.note_new_bytes(bytes, write_back_.intake_is_pressed(), node_.loop.now());
-  }
-  // Whether it keeps to its share of the links now. It does not in a drain, or if the store fails or is the
-  // only way out.
-  [[nodiscard]] bool yields();
   [[nodiscard]] bool is_busy() const { return urgent_.jobs > 0; }
   // These three as of the last plan.
   [[nodiscard]] uint64_t bytes_to_take() const { return plan_.to_take; }
@@ -46,9 +39,7 @@ class Repair {
   Task<> run();
   void make_plan();
   void start_jobs(std::deque<RepairJob>& jobs, Flow& flow);
-  void start_jobs_in_share();
   Task<> run_job(RepairJob job, Flow& flow);
-  Task<> run_in_share(RepairJob job);
   // These are true if they have moved any bytes.
   Task<bool> rebuild(RepairJob job);
   Task<bool> copy_records(RepairJob job, std::optional<Loaded> loaded = std::nullopt);
@@ -63,7 +54,6 @@ class Repair {
   Watchlist& watchlist_;
   TakeOver& take_over_;
   PassingOn& passing_on_;
-  const WriteBack& write_back_;
   CopyElsewhere copy_;
   RepairPlanner planner_;
   StripeCopier stripe_copier_;
@@ -72,7 +62,6 @@ class Repair {
   bool is_outdated_ = false;         // The plan.
   Flow urgent_{uint64_t{48} << 20};  // Twice that was no quicker on a disk of 2 GB/s.
   Flow spreading_{uint64_t{16} << 20};
-  RepairShare share_;
   Bell work_;
   Scope jobs_;
   Scope scope_;

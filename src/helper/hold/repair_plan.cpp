@@ -20,35 +20,7 @@ RepairJob& job_for(std::deque<RepairJob>& jobs, Remedy remedy, const StepName& s
   return jobs.emplace_back(RepairJob{remedy, step, is_retry, is_anothers, partners});
 }
 
-// A rebuilt record needs the stripe's others, and is then copied.
-uint64_t link_bytes_of(const HeldStripe& stripe, Remedy remedy) {
-  return stripe.size * (remedy == Remedy::kRebuild ? stripe.members.size() : 1);
-}
-
 }  // namespace
-
-uint64_t RepairJob::link_bytes() const {
-  uint64_t bytes = 0;
-  for (const HeldRef& held : records) bytes += held->packed_size;
-  for (const StripeRef& stripe : stripes) bytes += link_bytes_of(*stripe, remedy);
-  return bytes;
-}
-
-RepairJob RepairJob::split_off(uint64_t bytes) {
-  RepairJob part{remedy, step, is_retry, is_anothers, partners};
-  const size_t count = records.size() + stripes.size();
-  for (uint64_t taken = 0; !is_empty() && (taken < bytes || part.is_empty());) {
-    if (stripes.empty()) {
-      taken += part.records.emplace_back(std::move(records.back()))->packed_size;
-      records.pop_back();
-    } else {
-      taken += link_bytes_of(*part.stripes.emplace_back(std::move(stripes.back())), remedy);
-      stripes.pop_back();
-    }
-  }
-  memory -= part.memory = memory * (part.records.size() + part.stripes.size()) / count;
-  return part;
-}
 
 // The store takes the oldest steps first, so repair takes the newest, and little is done twice. Likewise
 // it begins at the other end with what is another helper's to repair.

@@ -28,12 +28,6 @@ struct RepairJob {
   std::vector<HeldRef> records;
   std::vector<StripeRef> stripes;
   uint64_t memory = 0;  // That it needs while it is under way.
-
-  // About what it moves over the links.
-  [[nodiscard]] uint64_t link_bytes() const;
-  // Takes out a job of about so many of those, and at least one record or stripe.
-  [[nodiscard]] RepairJob split_off(uint64_t bytes);
-  [[nodiscard]] bool is_empty() const { return records.empty() && stripes.empty(); }
 };
 
 // Saved blocks that the loss of one more disk may destroy.

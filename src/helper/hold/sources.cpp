@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/protocol/tuning.hpp"
 #include "helper/hold/pack_rules.hpp"
 
 namespace tp {
@@ -62,10 +61,10 @@ std::vector<Identity> Sources::fellows_of(const HeldStripe& stripe) {
   return fellows;
 }
 
-// For repair. A record that is safe, and neither here, with heirs nor lent, is only in the store.
+// For repair. A record that is safe, and neither here nor with heirs, is in the store.
 bool Sources::is_out_of_reach(const StepName& step, const HeldStripe::Member& member) {
   if (packed_ || holdings_.find(step, member.version)) return false;
-  return (member.is_safe() && member.heirs.empty() && !member.is_lent) || holders_of(member).empty();
+  return (member.is_safe() && member.heirs.empty()) || holders_of(member).empty();
 }
 
 Task<Result<Obtained>> Sources::fetch(StepName step, HeldStripe::Member member) {
@@ -81,12 +80,8 @@ Task<Result<Obtained>> Sources::fetch(StepName step, HeldStripe::Member member) 
 Task<Result<Buffer>> Sources::ask(Identity holder, FetchRecord request, uint64_t size) {
   const LinkId link = node_.peers.link(holder.address, Traffic::kRebuild);
   const Inbox<Result<Buffer>> answers(node_.loop);
-  node_.rpc.call_raw(link, FetchRecord::kType, serialize(request), {kLongestRest}, answers.sink());
-  // The link may be busy with others' answers, which a reset would lose too.
-  std::optional<Result<Buffer>> heard = co_await answers.within(patience_for(size));
-  while (!heard && node_.rpc.is_open(link) && node_.rpc.silence(link) < patience_for(size))
-    heard = co_await answers.within(kLookInterval);
-  const Result<Buffer> answer = heard.value_or(fail(Code::kTimeout, "the record's holder is silent"));
+  node_.rpc.call_raw(link, FetchRecord::kType, serialize(request), {patience_for(size)}, answers.sink());
+  const Result<Buffer> answer = co_await answers;
   if (!answer && answer.error().code == Code::kTimeout) {
     silent_.insert(holder.incarnation);
     node_.peers.reset(link);

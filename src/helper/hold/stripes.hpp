@@ -27,7 +27,6 @@ struct HeldStripe {
     Holders heirs;  // That it was passed on to.
     State state = State::kWithHolder;
     bool awaited = false;     // By an assembler.
-    bool is_lent = false;     // Its holder has been asked to keep it once it is stored.
     bool may_return = false;  // It is safe by a repair, which can be undone: see helper/hold/spares.hpp.
     uint32_t copies = 0;      // Besides its holder's, as that has last said.
 

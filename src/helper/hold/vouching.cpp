@@ -128,7 +128,7 @@ class Confirmation {
 
   Task<> ask_for(Incarnation holder, std::vector<size_t> positions) {
     being_asked_.insert(holder);
-    CanYouGive question{holder, step_, {}, static_cast<uint32_t>((node_.loop.now() - began_) / 1ms)};
+    CanYouGive question{holder, step_, {}};
     for (const size_t position : positions) question.keys.push_back(blocks_[position].key);
     const LinkId link = node_.peers.link(node_.directory.helper(holder)->identity.address);
     const Result<std::vector<bool>> answer = co_await node_.rpc.ask(link, question, kAnswerBy);
@@ -184,7 +184,7 @@ Task<std::vector<bool>> confirm_blocks(Node& node, Presence& presence, StepName 
 
 Task<> answer_can_give(Node& node, Presence& presence, const Holdings& holdings, const Stripes& stripes,
                        CanYouGive question, Caller caller) {
-  const Instant since = node.loop.now() - question.waited_ms * 1ms;
+  const Instant since = node.loop.now();
   std::vector<bool> given(question.keys.size());
   for (Instant deadline = node.loop.now() + kMostLate;;) {
     Witnesses witnesses(node, presence, question.step, since);

@@ -26,12 +26,9 @@ class Watchlist {
   }
 
   // Lists them, and has them written at once too. Whichever of the two ends first makes them safe.
-  // While repair has only its share of the links, the write yields too.
   void rescue(const StepName& step, std::span<const HeldRef> records, Duration grace = 0s) {
     for (const HeldRef& held : records) add(*held, node_.loop.now() + grace);
-    if (!repair_yields()) return write_back_.take_now(step, records);
-    write_back_.take(step, records, 0s);
-    if (put_off_.insert(step).second) scope_.spawn(write_later(step));
+    write_back_.take_now(step, records);
   }
 
   // That may have such records.
@@ -41,21 +38,12 @@ class Watchlist {
   }
 
   std::function<void()> on_change;
-  std::function<bool()> repair_yields;
 
  private:
-  Task<> write_later(StepName step) {
-    while (repair_yields()) co_await sleep(node_.loop, kLookInterval);
-    put_off_.erase(step);
-    write_back_.take_now(step, {});
-  }
-
   Node& node_;
   const Holdings& holdings_;
   WriteBack& write_back_;
   std::set<StepName> steps_;
-  std::set<StepName> put_off_;
-  Scope scope_;
 };
 
 }  // namespace tp

@@ -47,7 +47,6 @@ class WriteBack {
   [[nodiscard]] bool store_full() const { return !lacking_room_.empty(); }
   // What senders have chosen this helper to pack, and is in no pack yet.
   [[nodiscard]] std::map<RunId, WaitingBytes> to_pack() const;
-  [[nodiscard]] const KeptCopies& kept() const { return kept_; }
   [[nodiscard]] const StoreRoom& room() const { return room_; }
   [[nodiscard]] ShardWatch& shards() { return shards_; }
   [[nodiscard]] StoreRoom& room() { return room_; }
