@@ -1,6 +1,6 @@
 # The repair of a large backlog outlasts 2 s
 
-The case that was found, a backlog that lies idle, [is fixed](#reinforcing-an-idle-backlog). For a burst that has just arrived, [the only fix is to bear two failures](#the-last-burst). A backlog that [fills staging](#a-backlog-that-fills-staging) is open.
+The case that was found, a backlog that lies idle, [is fixed](#reinforcing-an-idle-backlog). For a burst that has just arrived, [the only fix is to bear two failures](#the-last-burst). A backlog that [fills staging](#a-backlog-that-fills-staging) is fixed too.
 
 **Found** by the tester of the core, with the store down and over 1 GB on each helper. A second disk that was lost 2 s after the first destroyed blocks.
 
@@ -63,8 +63,19 @@ To reinforce at once after every burst would repeat its traffic while the store 
 
 ## A backlog that fills staging
 
-Blocks that fill staging leave no room for their further protection, however long they wait. That was thought to have no fix but the room of `--failures 2` in every pool.
-It has one. While the store takes nothing, a helper could count the room that its backlog still needs as used, and answer BUSY that much sooner.
-A backlog that grows slowly already pays just that, and a burst with a sound store would pay nothing. It is not built.
+Blocks that filled staging left no room for their further protection, however long they waited. Now new blocks leave that room, and a helper answers BUSY that much sooner.
 
-**Test.** `Backlog.ExpectedFailureOneThatFillsStagingOutlivesASecondLoss` loses blocks after two idle minutes.
+| Option | Outcome |
+|---|---|
+| Keep the room only while the store takes nothing | The first plan. But write-back yields to a burst until staging is crowded, so a helper may first try the store when it is full. A store can also fail just after that |
+| Keep room for what the helper's own records still lack | Its copies go to others. A helper that is done first would give the room to new blocks, and the others would find none |
+| Stop new blocks when all that is held passes the lower limit | A backlog that grows slowly would pay twice: 41% of the room for copies, not 64% |
+| Always keep a helper's share, less what it has taken of others' | Chosen |
+
+The share is half of its records that have copies, and as much as its first parities, or its part of full stripes if that is more. An eighth is added, since helpers fill unevenly.
+A third copy is told so by the helper that made it. A restart forgets that, and the helper then keeps too much room until those records are stored.
+
+**Cost.** Staging takes 36% fewer blocks as copies, 27% in stripes of two and 14% in stripes of six. A backlog that grew slowly paid nearly that already. What is new is that a burst with a sound store pays it too, if it is large enough to fill staging.
+The full load gives each of 64 helpers about 1.2 GB, and the default limit now takes 2.8 GB there. Pools that bear two failures, or have two helpers, keep no such room. Nor does a helper whose whole backlog stays under 40 MiB.
+
+**Tests.** `Backlog.OneThatFillsStagingOutlivesASecondLoss` lost blocks before. `Backlog.AllOfOneThatFillsStagingIsReinforcedHoweverFastItGrew` fills pools of three to eight, at once and slowly.

@@ -1,6 +1,4 @@
 // A large backlog that waits for the store gets ready for a second loss.
-#include <gtest/gtest-spi.h>
-
 #include "publish/holder_pool.hpp"
 
 namespace tp::testing {
@@ -102,7 +100,7 @@ TEST(Backlog, ReinforcingLeavesTheRoomForRepairs) {
   for (const size_t number : pool.running()) EXPECT_EQ(pool.holders[number].depot.exposure().bytes, 0);
 }
 
-TEST(Backlog, ExpectedFailureOneThatFillsStagingOutlivesASecondLoss) {
+TEST(Backlog, OneThatFillsStagingOutlivesASecondLoss) {
   HolderPool pool("");
   for (const char domain : {'a', 'b', 'c', 'd'}) pool.join(domain, 112 * kMiB);
   pool.break_store();
@@ -116,8 +114,53 @@ TEST(Backlog, ExpectedFailureOneThatFillsStagingOutlivesASecondLoss) {
   pool.destroy(0);
   pool.wait(2s);
   pool.destroy(1);
-  const size_t lost_blocks = pool.lost().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_blocks, 0), "lost_blocks");
+  EXPECT_THAT(pool.lost(), IsEmpty());
+}
+
+// As senders would: each block, or stripe, goes to helpers drawn from those that have room. It gives how
+// many.
+uint64_t fill(HolderPool& pool, size_t holders_of_one, Duration pause = 0s) {
+  for (uint64_t saved = 0;; ++saved) {
+    std::vector<size_t> open = pool.running();
+    std::erase_if(open, [&](size_t number) { return pool.holders[number].depot.full(); });
+    if (open.size() < holders_of_one) return saved;
+    std::ranges::sort(open, {}, [&](size_t number) { return mix(saved, number); });
+    open.resize(holders_of_one);
+    holders_of_one == 2 ? pool.save_on(open, kBytes)
+                        : pool.save_stripe({open.begin() + 1, open.end()}, open.front(), kBytes);
+    pool.wait(pause);
+  }
+}
+
+TEST(Backlog, AllOfOneThatFillsStagingIsReinforcedHoweverFastItGrew) {
+  for (const auto& [helpers, holders_of_one] : {std::pair(3U, 2U), {5, 2}, {4, 3}, {8, 7}}) {
+    for (const bool is_burst : {true, false}) {
+      SCOPED_TRACE(fmt::format("{} helpers, {} for one, burst: {}", helpers, holders_of_one, is_burst));
+      HolderPool pool("");
+      for (size_t i = 0; i < helpers; ++i) pool.join(static_cast<char>('a' + i), 112 * kMiB);
+      for (Holder& holder : pool.holders) holder.disk.tells_footprint = true;
+      pool.hang_store();
+      for (Holder& holder : pool.holders) holder.intake_is_busy = is_burst;
+      const uint64_t saved = fill(pool, holders_of_one, is_burst ? 0ms : 500ms);
+      for (Holder& holder : pool.holders) holder.intake_is_busy = false;
+      pool.wait(1min);
+      EXPECT_EQ(pool.count(holders_of_one == 2 ? "record_reinforced" : "stripe_reinforced"), saved);
+      // The room is kept once, and not again for what has taken it.
+      uint64_t held = 0;
+      for (const Holder& holder : pool.holders) held += holder.depot.held_bytes();
+      EXPECT_GT(held, helpers * pool.holders[0].depot.holdings().room_for_new().first / 4 * 3);
+    }
+  }
+}
+
+TEST(Backlog, APoolThatDoesNotReinforceKeepsNoRoomForIt) {
+  for (const auto& [domains, failures] : {std::pair("ab", 1U), {"abcde", 2}}) {
+    HolderPool pool(domains);
+    pool.set_failures(failures);
+    pool.hang_store();
+    save_copies(pool);
+    EXPECT_EQ(pool.holders[0].depot.holdings().owed_room(), 0) << domains;
+  }
 }
 
 }  // namespace

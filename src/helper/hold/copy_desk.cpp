@@ -19,6 +19,7 @@ DoYouHave::Reply CopyDesk::answer(const DoYouHave& question) {
             held->times_counted_on,
             held->is_reinforced};
     held->is_reinforced |= item.is_reinforced;
+    if (item.is_third) holdings_.count_as(*held, Holding::kFurther);
     if (question.purpose != DoYouHave::Purpose::kCount) ++held->times_counted_on;
     held->stays_copied |= item.is_for_good;
     if (!word.misses_a_holder || question.purpose == DoYouHave::Purpose::kDrain)

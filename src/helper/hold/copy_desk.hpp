@@ -7,8 +7,8 @@ namespace tp {
 
 class CopyDesk {
  public:
-  CopyDesk(Node& node, const Holdings& holdings, WriteBack& write_back, Watchlist& watchlist,
-           PartnerWatch& watch, Presence& presence)
+  CopyDesk(Node& node, Holdings& holdings, WriteBack& write_back, Watchlist& watchlist, PartnerWatch& watch,
+           Presence& presence)
       : node_(node),
         holdings_(holdings),
         write_back_(write_back),
@@ -23,7 +23,7 @@ class CopyDesk {
   void take_in(const DoYouHave& question, const DoYouHave::Item& item, const HeldRef& held);
 
   Node& node_;
-  const Holdings& holdings_;
+  Holdings& holdings_;
   WriteBack& write_back_;
   Watchlist& watchlist_;
   PartnerWatch& watch_;

@@ -16,7 +16,7 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
     : node_(node),
       journal_(journal),
       holdings_(node, journal_, disk_bytes, cache_bytes),
-      stripes_(node, journal_),
+      stripes_(node, journal_, holdings_.reinforcing_room()),
       disk_watch_(node, journal_, "records", [this] { return any_entry(); }),
       scrubber_(node, journal_, holdings_, stripes_),
       unreadable_(node, holdings_, disk_watch_, write_back_),
@@ -156,6 +156,7 @@ void Depot::placed(const StepName& step, const std::vector<RecordKey>& keys, con
     const bool is_senders_word = held->partners.empty() && !held->is_repair;
     held->add_partners(with_copies);
     for (uint32_t row = 0; row < parities; ++row) held->add_parity(partners[with_copies.size() + row], row);
+    if (parities > 0) holdings_.count_as(*held, Holding::kStriped);
     if (is_senders_word) held->doubts_partners = false;
   }
   assign(step, records, holders.front());
@@ -215,6 +216,7 @@ void Depot::on_still_holding(const StillHolding& question, const Caller& caller)
     StillHolding::Word& word = reply.emplace_back();
     if (!held || !held->is_on_disk()) continue;
     by_step[step].emplace_back(held)->add_parity(question.from, row);
+    if (held->partners_with_copies().empty()) holdings_.count_as(*held, Holding::kStriped);
     held->askers.at(row) = {question.from, stripe};
     const Held::Asker& other = held->askers.at(1 - row);
     word = {true, static_cast<uint32_t>(held->partners_with_copies().size()),
@@ -303,7 +305,7 @@ void Depot::on_take_stripe(const TakeStripe& request, const Caller& caller, cons
   if (request.to != node_.self.incarnation) return caller.refuse({Code::kUnavailable, kNotThisHelper});
   const Result<Stripe> stripe = decode_stripe(payload);
   if (!stripe) return caller.refuse(stripe.error());
-  if (request.fellow != Incarnation{} && full())
+  if (request.fellow != Incarnation{} && holdings_.full())
     return caller.refuse({Code::kUnavailable, "the helper has no staging space left"});
   const auto answer =
       [this, caller, fellow = request.fellow, hash = hash_of_records(*stripe), row = stripe->row,

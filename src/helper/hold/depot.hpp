@@ -39,7 +39,7 @@ class Depot {
   void placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders,
               size_t parities = 0);
   // Then senders should get no more room.
-  [[nodiscard]] bool full() const { return holdings_.full(); }
+  [[nodiscard]] bool full() const { return holdings_.full(holdings_.owed_room()); }
   // Then other helpers get none either, for records that are saved already.
   [[nodiscard]] bool full_for_repairs() const { return holdings_.full_for_repairs() || needs_its_room(0); }
 

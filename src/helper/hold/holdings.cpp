@@ -57,6 +57,7 @@ std::pair<HeldRef, bool> Holdings::emplace(const Record& record, uint64_t encode
   held->has_only_attributes = has_only_attributes(record.header);
   ++count_;
   held_bytes_ += held->size;
+  reinforcing_room_.add(held->held_as, held->size);
   held_by_run_[step.run] += held->size;
   return {held, true};
 }
@@ -173,6 +174,7 @@ void Holdings::drop(const HeldRef& held) {
   if (held->entry) journal_.release(*std::exchange(held->entry, std::nullopt));
   --count_;
   held_bytes_ -= held->size;
+  reinforcing_room_.remove(held->held_as, held->size);
   if ((held_by_run_[held->step.run] -= held->size) == 0) held_by_run_.erase(held->step.run);
   const auto batch = batches_.find(held->step);
   batch->second.erase(held->version);
@@ -256,9 +258,10 @@ const Holdings::PoolShape& Holdings::pool_shape() const {
   std::ranges::copy(by_domain | std::views::values, std::back_inserter(domains));
   std::vector<DomainRoom> limits;
   std::ranges::copy(rooms | std::views::values, std::back_inserter(limits));
-  return pool_shape_.emplace(PoolShape{pool.view_version(),
-                                       share_for_repairs(std::move(domains), pool.failures()), on_disk,
-                                       limit_that_is_repairable(std::move(limits), pool.failures())});
+  return pool_shape_.emplace(
+      PoolShape{pool.view_version(), share_for_repairs(std::move(domains), pool.failures()), on_disk,
+                limit_that_is_repairable(std::move(limits), pool.failures()),
+                std::max<uint64_t>(records_of_a_stripe(by_domain.size(), pool.failures()), 1)});
 }
 
 uint64_t Holdings::reserve_of(uint64_t room) const {
@@ -270,16 +273,33 @@ uint64_t Holdings::limit_for_new() const {
   return limit - reserve_of(limit);
 }
 
-// A disk that takes no new records must count, or it would be in no hurry to write those that it has.
-bool Holdings::crowded() const {
-  return disk_bytes() > std::min(disk_limit() / 2, room_for_new().first) || count_ > kMostRecords / 2 ||
-         refuses();
+void Holdings::count_as(Held& held, Holding kind) {
+  reinforcing_room_.remove(std::exchange(held.held_as, kind), held.size);
+  reinforcing_room_.add(kind, held.size);
 }
 
-bool Holdings::full() const {
-  return full_for_repairs() || disk_bytes() > limit_for_new() ||
-         room_on_disk() < reserve_of(helpers_on_disk() * disk_bytes() + room_on_disk()) ||
-         count_ > kMostRecords - reserve_of(kMostRecords);
+uint64_t Holdings::room_to_reinforce() const { return reinforcing_room_.owed(pool_shape().stripe_records); }
+
+bool Holdings::needs_reinforcing() const {
+  return node_.directory.failures() == 1 && node_.directory.ring().size() > 2 &&
+         reinforcing_room_.held() + room_to_reinforce() > cache_limit_ / 2;
+}
+
+uint64_t Holdings::owed_room() const { return needs_reinforcing() ? room_to_reinforce() : 0; }
+
+// A disk that takes no new records must count, or it would be in no hurry to write those that it has.
+bool Holdings::crowded() const {
+  return disk_bytes() > disk_limit() / 2 || disk_bytes() + owed_room() > limit_for_new() ||
+         count_ > kMostRecords / 2 || refuses();
+}
+
+bool Holdings::full(uint64_t owed) const {
+  const uint64_t owed_records =
+      owed / std::max<uint64_t>(held_bytes_ / std::max<size_t>(count_, 1), kLeastRecordBytes);
+  return full_for_repairs() || disk_bytes() + owed > limit_for_new() ||
+         room_on_disk() <
+             helpers_on_disk() * owed + reserve_of(helpers_on_disk() * disk_bytes() + room_on_disk()) ||
+         count_ + owed_records > kMostRecords - reserve_of(kMostRecords);
 }
 
 std::pair<uint64_t, uint64_t> Holdings::room_for_new() const {

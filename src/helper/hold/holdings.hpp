@@ -32,6 +32,7 @@ struct Held {
   Instant lacks_since = Instant::max();  // A copy.
   Attempts copying;
   Role role = Role::kUnplaced;
+  Holding held_as = Holding::kCopy;
   bool stored = false;     // Why it is gone.
   bool recovered = false;  // So it has forgotten its partners.
   bool fresh = false;      // Its sender chose this helper to pack it. Any other's step may well be published.
@@ -136,7 +137,14 @@ class Holdings {
   // For records that are saved already. Those that are not synced yet cannot leave the cache.
   [[nodiscard]] bool full_for_repairs() const { return disk_full() || cached_bytes_ > 2 * cache_limit_; }
   // For new ones. They leave room for this helper's share of a repair, within its limit and on its disk.
-  [[nodiscard]] bool full() const;
+  // `owed` counts as used.
+  [[nodiscard]] bool full(uint64_t owed = 0) const;
+  // The room that senders must leave for third copies and second parities.
+  [[nodiscard]] uint64_t owed_room() const;
+  // Whether the pool is one that reinforces, and the backlog too large to repair in a few round trips.
+  [[nodiscard]] bool needs_reinforcing() const;
+  void count_as(Held& held, Holding kind);
+  [[nodiscard]] ReinforcingRoom& reinforcing_room() { return reinforcing_room_; }
   // A piece has been refused for want of room. That can be well before it is full, and counts for a second.
   void note_refusal() { refuses_until_ = node_.loop.now() + 1s; }
   [[nodiscard]] bool refuses() const { return node_.loop.now() < refuses_until_; }
@@ -161,10 +169,12 @@ class Holdings {
     double share_for_repairs = 0;
     uint64_t helpers_on_disk = 1;
     uint64_t repairable_limit = UINT64_MAX;
+    uint64_t stripe_records = 0;
   };
 
   [[nodiscard]] const PoolShape& pool_shape() const;
   [[nodiscard]] uint64_t limit_for_new() const;
+  [[nodiscard]] uint64_t room_to_reinforce() const;
   void tell_partners(const StepName& step, std::span<const HeldRef> records, const Holders& heirs);
   // What is left of a disk must serve to write records back, which frees more than it takes.
   [[nodiscard]] uint64_t disk_limit() const { return journal_.is_short_of_space() ? 0 : disk_limit_; }
@@ -185,6 +195,7 @@ class Holdings {
   size_t count_ = 0;
   uint64_t held_bytes_ = 0;
   uint64_t cached_bytes_ = 0;
+  ReinforcingRoom reinforcing_room_;
   std::map<StepName, Batch> batches_;
   std::map<RunId, uint64_t> held_by_run_;
   mutable std::optional<PoolShape> pool_shape_;

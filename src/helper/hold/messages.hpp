@@ -101,7 +101,8 @@ struct DoYouHave {
     Holders without;             // That have not shown the asker a copy.
     bool is_for_good = false;    // As Held::stays_copied.
     bool is_reinforced = false;  // As in Held.
-    MSGPACK_DEFINE(step, record, holders, wants_copies, without, is_for_good, is_reinforced)
+    bool is_third = false;       // The copy of the helper that is asked is the one that reinforces.
+    MSGPACK_DEFINE(step, record, holders, wants_copies, without, is_for_good, is_reinforced, is_third)
   };
   struct Word {
     bool has_it = false;  // Synced.

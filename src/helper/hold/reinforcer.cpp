@@ -37,11 +37,9 @@ Task<> Reinforcer::run() {
   running_ = false;
 }
 
-// A backlog that its cache would hold with ease is repaired in a few round trips.
 bool Reinforcer::is_time() const {
-  return node_.directory.failures() == 1 && node_.directory.ring().size() > 2 && !node_.draining() &&
-         holdings_.held_bytes() + stripes_.held_bytes() > holdings_.cache_limit() / 2 && !holdings_.full() &&
-         !write_back_.intake_is_pressed() && !repair_is_busy_();
+  return holdings_.needs_reinforcing() && !node_.draining() && !write_back_.intake_is_pressed() &&
+         !repair_is_busy_();
 }
 
 bool Reinforcer::has_waited(Instant since) const {
@@ -110,9 +108,10 @@ Task<bool> Reinforcer::add_copies(Job job) {
     if (is_gone(loaded.held[i])) continue;
     held.add_partners({third});
     node_.count("record_reinforced");
-    const DoYouHave::Item item{step, held.version, {node_.self.incarnation, job.partner, third}};
-    for (const Incarnation holder : {job.partner, third})
-      news[holder].emplace_back(item).is_reinforced = true;
+    DoYouHave::Item item{step, held.version, {node_.self.incarnation, job.partner, third}};
+    item.is_reinforced = true;
+    news[job.partner].push_back(item);
+    news[third].emplace_back(item).is_third = true;
   }
   for (const auto& [holder, notice] : stored) {
     if (const HelperEntry* helper = node_.directory.helper(holder))

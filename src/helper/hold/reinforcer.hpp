@@ -1,7 +1,7 @@
 // Repair takes as long as the lost helper's backlog is large, and a second loss meanwhile destroys blocks.
 // A backlog that the store is not about to take has time to get ready for that. So in a pool that bears one
 // failure, an idle helper gives each of its records a third copy, and each of its stripes a second parity.
-// They take the room of new blocks, and never that of repairs.
+// New blocks leave them room, by helper/hold/reinforcing_room.hpp. They never take that of repairs.
 #pragma once
 
 #include "helper/hold/hooks.hpp"

@@ -69,6 +69,7 @@ void Stripes::insert(const Stripe& head, uint64_t size, Journal::EntryId entry, 
   add_partners(held->partners, partners);
   by_step_[step].push_back(held);
   held_bytes_ += size;
+  room_.add(held->held_as(), size);
   on_change();
 }
 
@@ -144,6 +145,7 @@ void Stripes::drop(const StripeRef& held) {
   if (!std::ranges::all_of(held->members, &HeldStripe::Member::is_safe)) on_left(held->step, {});
   journal_.release(*std::exchange(held->entry, std::nullopt));
   held_bytes_ -= held->size;
+  room_.remove(held->held_as(), held->size);
   for (HeldStripe::Member& member : held->members) member.state = HeldStripe::Member::State::kSafe;
   const auto stripes = by_step_.find(held->step);
   std::erase(stripes->second, held);

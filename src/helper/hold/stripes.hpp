@@ -5,6 +5,7 @@
 #include "common/format/stripe.hpp"
 #include "helper/hold/attempts.hpp"
 #include "helper/hold/messages.hpp"
+#include "helper/hold/reinforcing_room.hpp"
 #include "helper/node/node.hpp"
 
 namespace tp {
@@ -60,13 +61,15 @@ struct HeldStripe {
   // Nothing protects its other records while one that is missing cannot be rebuilt.
   [[nodiscard]] bool is_broken() const { return stuck_since && lacks_a_record(); }
   [[nodiscard]] bool lacks_a_record() const { return std::ranges::any_of(members, &Member::is_missing); }
+  [[nodiscard]] Holding held_as() const { return row == 0 ? Holding::kParity : Holding::kFurther; }
   [[nodiscard]] bool protects_nothing() const { return is_unsound || is_broken(); }
 };
 using StripeRef = std::shared_ptr<HeldStripe>;
 
 class Stripes {
  public:
-  Stripes(Node& node, Journal& journal) : node_(node), journal_(journal) {}
+  Stripes(Node& node, Journal& journal, ReinforcingRoom& room)
+      : node_(node), journal_(journal), room_(room) {}
 
   // Holds it once it is synced, unless it does already. `done` runs later.
   void add(const Stripe& stripe, const Holders& partners, std::function<void(Result<>)> done);
@@ -113,6 +116,7 @@ class Stripes {
 
   Node& node_;
   Journal& journal_;
+  ReinforcingRoom& room_;
   uint64_t held_bytes_ = 0;
   std::map<StepName, std::vector<StripeRef>> by_step_;
   std::map<RunId, std::set<std::pair<StepIndex, RecordKey>>> abandoned_;
