@@ -20,19 +20,18 @@ class PartDesk::Search {
     for (const auto& [key, holders] : request.parts) sought_[key] = holders;
   }
 
-  // A record may move during a round, so it is lost only if a second one misses it too.
+  // A record may move between helpers during a round, so it is lost only if two complete ones miss it. It may
+  // also move to the store, so that has the last word.
   Task<Result<FindParts::Reply>> run() {
     co_await ask_holders();
-    if (!sought_.empty()) co_await look_everywhere();
+    if (sought_.empty()) co_return found_;
+    const Result<> first_round = co_await look_everywhere();
     if (sought_.empty()) co_return found_;
     Result<> is_complete = co_await catch_up_with_etcd(node_);
-    if (is_complete) {
-      std::set<RecordKey> keys;
-      for (const auto& [key, holders] : sought_) keys.insert(key);
-      const Result<bool> rebuilt = co_await packs_.rebuild(std::move(keys));
-      if (!rebuilt) is_complete = fail(rebuilt.error());
-    }
+    if (is_complete) is_complete = co_await rebuild_from_stripes();
     if (is_complete) is_complete = co_await look_everywhere();
+    if (is_complete && !first_round && !sought_.empty()) is_complete = co_await look_everywhere();
+    if (is_complete && !sought_.empty()) is_complete = co_await look_in_store_after_helpers();
     if (!is_complete) {
       co_return fail(Code::kUnavailable, "an earlier part of the step is out of reach: {}",
                      is_complete.error().message);
@@ -64,7 +63,7 @@ class PartDesk::Search {
     node_.count("earlier_part_searched_for");
     const Inbox<Result<>> outcomes(node_.loop);
     Scope looks;
-    looks.spawn(look_in_store(outcomes));
+    looks.spawn(ask_store(outcomes));
     looks.spawn(ask_everyone(outcomes));
     Result<> is_complete;
     for (int left = 2; left > 0 && !sought_.empty(); --left) {
@@ -74,21 +73,44 @@ class PartDesk::Search {
     co_return sought_.empty() ? Result<>() : is_complete;
   }
 
-  Task<> look_in_store(Inbox<Result<>> outcomes) {
+  // A round reads the store before the helpers answer. One may have stored a record or its stripe in between,
+  // and dropped its own copy.
+  Task<Result<>> look_in_store_after_helpers() {
+    Result<> is_complete = co_await look_in_store();
+    if (!is_complete || sought_.empty() || !packs_.has_seen_stripes()) co_return is_complete;
+    is_complete = co_await rebuild_from_stripes();
+    if (is_complete) is_complete = co_await look_in_store();
+    co_return is_complete;
+  }
+
+  // The next look in the store finds what this has made.
+  Task<Result<>> rebuild_from_stripes() {
+    std::set<RecordKey> keys;
+    for (const auto& [key, holders] : sought_) keys.insert(key);
+    const Result<bool> rebuilt = co_await packs_.rebuild(std::move(keys));
+    co_return rebuilt.map([](bool /*has_made_any*/) {});
+  }
+
+  Task<> ask_store(Inbox<Result<>> outcomes) {
+    const Result<> outcome = co_await look_in_store();
+    outcomes.push(outcome);
+  }
+
+  Task<Result<>> look_in_store() {
     std::set<Incarnation> likely;
     for (const auto& [key, holders] : sought_) likely.insert(holders.begin(), holders.end());
     const Result<> begun = co_await packs_.look_everywhere(ShardCalls::Patience::kUntilSilent, likely);
-    if (!begun) co_return outcomes.push(begun);
+    if (!begun) co_return begun;
     while (!sought_.empty()) {
       const std::optional<FoundPack> pack = co_await packs_.next();
       if (!pack) break;
       for (const PackEntry& entry : pack->entries) sought_.erase({entry.header.slot, entry.header.digest});
     }
-    if (sought_.empty()) co_return outcomes.push({});
+    if (sought_.empty()) co_return Result<>();
     const Result<bool> is_published =
         co_await node_.in_store(Lane::kControl, has_file, layout::manifest(step_.run, step_.step));
     if (is_published == true) sought_.clear();
-    outcomes.push(packs_.doubt() ? fail(*packs_.doubt()) : is_published.map([](bool /*is_published*/) {}));
+    co_return packs_.doubt() ? fail(*packs_.doubt()) : is_published.map([](bool /*is_published*/) {});
   }
 
   // The store has a start: after a shrink it has the parts of thousands of writers.
