@@ -11,4 +11,4 @@ is packed and dropped in between is missed by both. Two rounds were meant to cov
 **Fix.** A part is lost only if two complete rounds miss it, and then a look at the store's packs and stripes that begins after the last helper has
 answered. Only a search that would have reported a loss does more work.
 
-**Test.** The sweep of `simulate --whole`.
+**Test.** `FindingAPart` in `tests/publish/part_desk_test.cpp`.

@@ -1,4 +1,4 @@
-tidepool_test(publish tp_publish tp_stage tp_reader Tidepool::tidepool)
+tidepool_test(publish tp_helper tp_publish tp_stage tp_reader Tidepool::tidepool)
 
 set(simulation ${PROJECT_SOURCE_DIR}/tests/simulation)
 file(GLOB fakes CONFIGURE_DEPENDS ${simulation}/fake/*.cpp)
