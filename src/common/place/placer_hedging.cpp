@@ -59,8 +59,11 @@ Duration Placer::late_after(const Copy& copy) const {
       routes_.late_after(is_on_its_way ? Routes::Wait::kArrival : Routes::Wait::kBytes, copy.to, loop_.now());
   if (pool_is_slow(job)) return kLongestSilence;
   // If the holders so far were slow by a fault, this helper is sound, and waiting for it costs nothing.
+  // But they may only have been busy. That explains a wait for credit or a receipt, and none for a link.
+  const bool waits_for_its_link =
+      copy.flight.is_granted() && is_on_its_way && routes_.has_quick_link(loop_.now());
   if (job.size <= kChunkBytes && !job.piece.first_copy && job.holders.size() >= routes_.failures() &&
-      job.quickest_copy > kMostLate)
+      job.quickest_copy > kMostLate && !waits_for_its_link)
     limit = std::max(limit, late_in_an_overload(job.quickest_copy));
   if (job.hedges == 0 && !job.piece.raw.empty() && copy.flight.goes_with_offer() &&
       routes_.has_quick_link(loop_.now())) {
@@ -69,6 +72,11 @@ Duration Placer::late_after(const Copy& copy) const {
     // Two helpers that were slow with such pieces may both have waited for one that is faulty.
     limit = std::min(limit, kMostLate);
   }
+  // A rank waits for this copy, and a kernel acknowledges it however busy the disks are.
+  if (job.hedges == 0 && job.piece.from_helper && job.on_headway && copy.flight.goes_with_offer() &&
+      !copy.flight.is_granted() && routes_.has_quick_link(loop_.now()) &&
+      rpc_.is_stuck(copy.control, kLeastLate))
+    limit = std::min(limit, kMostLate);
   // A kernel takes a connection however busy its helper is.
   if (rpc_.is_connecting(copy.control))
     return routes_.has_quick_link(loop_.now()) ? std::min(limit, kMostLate) : limit;
