@@ -83,7 +83,7 @@ class RunWriter {
   [[nodiscard]] Record record(StepIndex step, Slot slot, int64_t seed, std::optional<Box> box = {}) const {
     const FieldBlock place = declaration_.block_at(slot);
     const FieldSpec& field = declaration_.fields[place.field];
-    Record made{id(), {step, slot, {}, box.value_or(usual_box(field, place.block))}};
+    Record made{id(), {step, slot, {}, box ? *box : usual_box(field, place.block)}};
     std::vector<Digest> digests;
     for (const Chunk& chunk : chunks_of(made.header.box, field.dtype)) {
       const Buffer raw = values_of(field.dtype, seed, {chunk.box.start, chunk.box.extent});
