@@ -2,6 +2,8 @@
 
 83535703 was timed against 68db1369, on a fresh AMD EPYC VM of 32 cores on a shared host. Runs are in order. No check of stored cells failed.
 
+That commit had [repair share the links](repair-shares-the-links.md), which has since been reverted. Its figures for a loss at the peak are those of that design.
+
 ## The main job
 
 `bench/run.py burst peak 4kb links-resize drain links-kill links-pause`, and `codec_bench --repeats 7` on the six real fields. The commits took turns, the older first, with no warm-up and nothing else running.
