@@ -92,15 +92,20 @@ def test_a_data_holder_returns_with_an_empty_disk(step):
     step.finish()
 
 
-def test_the_whole_pool_is_killed_and_one_disk_is_lost(step):
-    helpers = step.site.running()
+@pytest.mark.parametrize("is_member", [False, True], ids=["a holder's", "a member's"])
+def test_the_whole_pool_is_killed_and_one_disk_is_lost(step, is_member):
+    """Restarted members cannot tell a fellow's new folder from one that took its id after a drain."""
+    helpers, members = step.site.running(), step.site.ledger_members(step.name)
+    victim = next(helper for helper in step.data_holders if (helper in members) == is_member)
     for helper in helpers:
         helper.signal(signal.SIGSTOP)
     for helper in helpers:
         helper.kill()
-    shutil.rmtree(step.data_holders[0].dir)
+    shutil.rmtree(victim.dir)
     for helper in helpers:
         helper.restart()
+    if is_member:
+        step.site.run("forget", victim.id)
     step.finish()
 
 
