@@ -49,6 +49,7 @@ class Step:
         copies = collections.Counter(record for records in held.values() for record in records)
         only_copies = {helper: sum(copies[record] == 1 for record in held[helper]) for helper in helpers}
         self.data_holders = sorted(helpers, key=only_copies.get, reverse=True)
+        self.only_copies = only_copies
         self.parity_holder = max(helpers, key=stripes.get)
         return only_copies[self.data_holders[0]] and stripes[self.parity_holder]
 
@@ -97,6 +98,7 @@ def test_the_whole_pool_is_killed_and_one_disk_is_lost(step, is_member):
     """Restarted members cannot tell a fellow's new folder from one that took its id after a drain."""
     helpers, members = step.site.running(), step.site.ledger_members(step.name)
     victim = next(helper for helper in step.data_holders if (helper in members) == is_member)
+    assert step.only_copies[victim] > 0
     for helper in helpers:
         helper.signal(signal.SIGSTOP)
     for helper in helpers:
