@@ -37,4 +37,4 @@ Its only alarm on a true record was its own fault: two versions of NumPy differ 
 | d9e22c5 | 11 of 16 planned, of 25 s, four at once on six cores of a busy machine | 86,914 | 9,548 | 110, all with overlapping faults | 12, all of time: a block waited 2.82 s, a step 12.6 s, and ten writers on S3 over 70 s |
 | 0b5a30b | 15 of 16, of 55 s, on a busy machine. The other ran out of time | 238,857 | 25,388 | 304 | 4: a quota let in 107 blocks too many, one refused a block after it was raised, and two steps were late after the whole pool was killed |
 
-The second row looked for the [unexplained IN_DOUBT](../README.md#late-answers-and-the-rest) with two failures, and did not meet it. Its slowest answer took 1.15 s, as two helpers were killed at once.
+The second row looked for the [unexplained IN_DOUBT](../docs/bugs.md#late-answers-and-the-rest) with two failures, and did not meet it. Its slowest answer took 1.15 s, as two helpers were killed at once.

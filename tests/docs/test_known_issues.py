@@ -1,4 +1,4 @@
-"""The README's known issues and the page of limits name, once each, the tests that are expected to fail."""
+"""The pages of open bugs and of limits name, once each, the tests that are expected to fail."""
 
 import os
 import re
@@ -6,8 +6,7 @@ import sys
 
 from support.build import ROOT, run_program
 
-_, BUGS = (ROOT / "README.md").read_text().split("\n## Known issues\n")
-PAGES = BUGS.partition("\n## ")[0] + (ROOT / "docs/known-issues.md").read_text()
+PAGES = (ROOT / "docs/bugs.md").read_text() + (ROOT / "docs/known-issues.md").read_text()
 TESTS = ROOT / "tests"
 
 

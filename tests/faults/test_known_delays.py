@@ -1,4 +1,4 @@
-"""The delays among the README's known issues, each held to the limit that it breaks."""
+"""The delays among the open bugs, each held to the limit that it breaks."""
 
 import contextlib
 import time
