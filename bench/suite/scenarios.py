@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
-from suite import (cpu, failures, handover, ill_store, limits, links, many_fields, open_steps, parts,
+from suite import (costs, cpu, failures, handover, ill_store, limits, links, many_fields, open_steps, parts,
                    peak_faults, plugins, publishing, reads, step_limits, steps, steps_faults, users)
 from suite.capped import capped_loopback
 from suite.derived import beside_a_burst, q_criterion
@@ -119,6 +119,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "codec": parts.codec,
         "cpu": cpu.for_a_raw_gb,
     },
+    "costs": costs.SCENARIOS,
     "links": {
         "links-ranks": partial(links.burst, links.real_ranks),
         "links-cores": partial(links.burst, links.real_ranks, shape=links.Shape(senders=1, own_cores=True)),
