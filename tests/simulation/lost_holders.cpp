@@ -20,26 +20,51 @@ std::list<Undo> strike(Scene& scene, const std::vector<Host*>& hosts) {
   return faults;
 }
 
-}  // namespace
+constexpr size_t kDomains = 8;
+constexpr Duration kBurstAt = 2s;  // After the ranks have begun.
 
-Task<> play_lost_domain(Scene& scene) {
-  constexpr size_t kDomains = 8;
-  constexpr uint32_t kRanksOnAMachine = 128;
-  constexpr Duration kBurstAt = 2s;
-  scene.seating = {kRanksOnAMachine, 1};
-  std::array<std::vector<Host*>, kDomains> machines;
-  for (size_t i = 0; i < 2 * kDomains; ++i) {
-    std::vector<Host*>& machine = machines.at(i % kDomains);
-    Site& site = machine.emplace_back(&scene.cluster.add(i % kDomains))->site;
+// Each has two helpers behind one link.
+std::vector<std::vector<Host*>> add_machines(Scene& scene, size_t count) {
+  std::vector<std::vector<Host*>> machines(count);
+  for (size_t i = 0; i < 2 * count; ++i) {
+    std::vector<Host*>& machine = machines.at(i % count);
+    Site& site = machine.emplace_back(&scene.cluster.add(i % count))->site;
     site.sync_time = 10ms;
     site.link_bytes_per_second = 8e6;
     if (machine.size() > 1) site.via = &machine.front()->site;
   }
-  co_await sleep(scene.loop, 500ms);
-  std::vector<RankPlan> ranks =
-      plan_load(scene.history, {{"peak", "0"}, 4 * kRanksOnAMachine, 256, 2, kBurstAt, kBurstAt / 2, 0.05});
+  return machines;
+}
+
+void add_senders(Scene& scene, uint32_t count) {
+  constexpr uint32_t kRanksOnAMachine = 128;
+  scene.seating = {kRanksOnAMachine, 1};
+  std::vector<RankPlan> ranks = plan_load(
+      scene.history, {{"peak", "0"}, count * kRanksOnAMachine, 256, 2, kBurstAt, kBurstAt / 2, 0.05});
   for (RankPlan& rank : ranks) rank = {rank.run, Encode::kRank, false, rank.threads};
   scene.add_ranks(std::move(ranks));
+}
+
+}  // namespace
+
+Task<> play_peak(Scene& scene, bool with_fault) {
+  const Duration struck_at = scene.random.up_to(8s);
+  scene.cluster.limits().cache_bytes = HelperConfig().cache_bytes;
+  const std::vector<std::vector<Host*>> machines = add_machines(scene, kDomains - (with_fault ? 0 : 1));
+  co_await sleep(scene.loop, 500ms);
+  add_senders(scene, 12);
+  co_await sleep(scene.loop, kBurstAt + struck_at);
+  const std::vector<Host*> struck = with_fault ? machines.back() : std::vector<Host*>();
+  const std::list<Undo> faults = strike(scene, struck);
+  Ending ending(scene);
+  co_await ending.every_send_ends(30s);
+  scene.scheduler.stop();
+}
+
+Task<> play_lost_domain(Scene& scene) {
+  const std::vector<std::vector<Host*>> machines = add_machines(scene, kDomains);
+  co_await sleep(scene.loop, 500ms);
+  add_senders(scene, 4);
   scene.answers.most_stall = 10s;  // The links need 2.4 s without the fault.
   co_await sleep(scene.loop, kBurstAt + scene.random.up_to(2s));
   const std::list<Undo> faults = strike(scene, scene.random.pick(machines));

@@ -8,6 +8,8 @@ namespace tp::sim {
 
 // One of eight failure domains is lost, paused or cut off, in a burst that the helpers' links limit.
 Task<> play_lost_domain(Scene& scene);
+// The same in a long burst. Without the fault, the pool lacks that domain from the start.
+Task<> play_peak(Scene& scene, bool with_fault);
 // A helper fails just after another's disk has recovered, and is still distrusted.
 Task<> play_mended_disk(Scene& scene);
 

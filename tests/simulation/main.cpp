@@ -71,6 +71,8 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kStarvedRanks, "--starved-ranks", "A burst from ranks that share one slow core"},
     {Plot::kStarvedPool, "--starved-pool", "A burst from private uplinks to helpers with slow cores"},
     {Plot::kLostDomain, "--lost-domain", "A failure domain goes in a burst that the helpers' links limit"},
+    {Plot::kPeak, "--peak",
+     "The same in a burst of 9 s, and in a pool that lacks that domain from the start"},
     {Plot::kMendedDisk, "--mended-disk", "A helper fails just after another's disk has recovered"},
 });
 

@@ -53,6 +53,7 @@ enum class Plot : uint8_t {
   kStarvedRanks,
   kStarvedPool,
   kLostDomain,
+  kPeak,
   kMendedDisk,
 };
 
