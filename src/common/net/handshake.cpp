@@ -91,7 +91,7 @@ Result<> Handshake::check_preamble(std::string_view part) {
     return fail(Code::kUnavailable, "the peer does not speak Tidepool's protocol");
   }
   if (accepts_) output_ = preamble(kAcceptorMagic);
-  if (const auto version = static_cast<uint8_t>(part.back()); version != kWireVersion) {
+  if (const auto version = static_cast<uint8_t>(part.back()); !works_with(version)) {
     other_version_ = version;
     return fail(Code::kDenied,
                 "the peer speaks wire version {} and this program version {}, so it is of {} release of "

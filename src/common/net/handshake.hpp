@@ -20,13 +20,14 @@ class Handshake {
   static Handshake accepting(const Key& pool_key, const Key& nonce, const TokenIds* revoked = nullptr);
 
   // Consumes the handshake's part of `input`, and buffers under 300 bytes of it. kDenied for another key or
-  // wire version; kRevoked for a revoked token; kUnavailable if the peer is not Tidepool.
+  // a wire version that is too far off; kRevoked for a revoked token; kUnavailable if the peer is not
+  // Tidepool.
   Result<> receive(ByteSpan& input);
   // What to send now, even after an error.
   std::string take_output() { return std::exchange(output_, {}); }
 
   [[nodiscard]] bool done() const { return step_ == Step::kDone; }
-  // The peer's wire version, once it is known to be another than this program's.
+  // The peer's wire version, once it is known that this program cannot work with it.
   [[nodiscard]] std::optional<uint8_t> other_version() const { return other_version_; }
   // Whose key it was. Only once done.
   [[nodiscard]] Principal principal() const { return {user_, token_}; }

@@ -85,7 +85,8 @@ Result<PoolFile> interpret(const toml::table& table, const fs::path& base) {
   if (table.empty()) return fail(Code::kInvalid, "it is empty. `tidepool token` or `init` writes one");
   std::string problem;
   Settings top(table, problem);
-  top.allow_only({"seeds", "store", "user", "serial", "key", "failures", "failures_changed", "etcd"});
+  top.allow_only(
+      {"seeds", "store", "user", "serial", "key", "failures", "failures_changed", "level", "etcd"});
   PoolFile pool;
   pool.seeds = top.list("seeds");
   const Result<std::string> store = absolute_store(top.text("store"), base);
@@ -95,6 +96,7 @@ Result<PoolFile> interpret(const toml::table& table, const fs::path& base) {
   pool.credentials.serial = top.count("serial", UINT32_MAX);
   pool.failures = top.count("failures", kMostFailures);
   if (table.contains("failures_changed")) pool.failures_changed = top.count("failures_changed", UINT32_MAX);
+  pool.level = static_cast<uint8_t>(std::max<uint32_t>(top.count("level", UINT8_MAX), kFirstLevel));
   const Result<Key> key = key_from_hex(top.text("key"));
   if (const toml::table* etcd = table["etcd"].as_table()) {
     read_etcd(Settings(*etcd, problem), base, pool);
@@ -221,6 +223,7 @@ Result<> write_pool_file(const fs::path& file, const PoolFile& pool) {
   set_unless_empty(table, "user", pool.credentials.user);
   if (pool.credentials.serial != 1) table.insert("serial", pool.credentials.serial);
   set_unless_default(table, pool.failures, pool.failures_changed);
+  if (pool.level != kFirstLevel) table.insert("level", pool.level);
   if (!pool.etcd_endpoints.empty()) {
     toml::table etcd{{"endpoints", to_array(pool.etcd_endpoints)}};
     set_unless_empty(etcd, "prefix", pool.etcd_prefix);
@@ -250,6 +253,14 @@ Result<> replace_failures(const fs::path& path, uint32_t failures, uint64_t chan
     table.erase("failures");
     table.erase("failures_changed");
     set_unless_default(table, failures, changed);
+    return rewrite_file(file, text_of(table));
+  });
+}
+
+Result<> replace_level(const fs::path& path, uint8_t level) {
+  const fs::path file = target_of(pool_file_path(path));
+  return parse(file).and_then([&](toml::table table) {
+    table.insert_or_assign("level", level);
     return rewrite_file(file, text_of(table));
   });
 }

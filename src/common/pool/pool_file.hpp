@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "common/env/network.hpp"
+#include "common/env/wire_version.hpp"
 #include "common/net/credentials.hpp"
 
 namespace tp {
@@ -23,6 +24,7 @@ struct PoolFile {
   std::string etcd_password_file;
   uint32_t failures = 1;          // What helpers give an etcd that has no later setting.
   uint64_t failures_changed = 0;  // As FailureSetting::changes.
+  uint8_t level = kFirstLevel;    // What helpers give an etcd that has a lower level.
 };
 
 // `path` is a pool file, or a folder with a pool.toml. kInvalid or kNotFound names the file and the cause.
@@ -36,6 +38,7 @@ Result<> write_pool_file(const std::filesystem::path& file, const PoolFile& pool
 // read_pool_file().
 Result<> replace_seeds(const std::filesystem::path& path, const std::vector<Address>& seeds);
 Result<> replace_failures(const std::filesystem::path& path, uint32_t failures, uint64_t changed);
+Result<> replace_level(const std::filesystem::path& path, uint8_t level);
 Result<> replace_etcd_endpoints(const std::filesystem::path& path, const std::vector<std::string>& endpoints);
 
 // The file that read_pool_file(path) reads.

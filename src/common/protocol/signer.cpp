@@ -5,6 +5,25 @@
 #include <set>
 
 namespace tp {
+namespace {
+
+// A signature must hold at a helper of the next release, whose structs may have more fields. So these lists,
+// and not the structs, say what is signed. They never change.
+auto signed_fields(const Digest& digest) { return std::tie(digest.high, digest.low); }
+
+auto signed_fields(const StepName& name) {
+  return std::tuple(std::tie(name.run.name, name.run.run, name.run.uid), name.step);
+}
+
+auto signed_fields(const RecordKey& key) { return std::tuple(key.slot, signed_fields(key.digest)); }
+
+auto signed_fields(const Binding& binding) {
+  const Ballot& ballot = binding.ballot;
+  return std::tuple(binding.config, std::tie(ballot.round, ballot.proposer, ballot.serial),
+                    signed_fields(binding.digest));
+}
+
+}  // namespace
 
 // SipHash-2-4. A forger would have to try its 64 bits one call at a time.
 template <class... Fields>
@@ -18,7 +37,8 @@ uint64_t Signer::sign(uint16_t type, const Fields&... fields) const {
 
 Receipt Signer::receipt(const StepName& step, const RecordKey& key, Incarnation holder, uint64_t disk,
                         uint32_t failures) const {
-  return {holder, disk, sign(OfferPiece::kType, step, key, holder, disk, failures), failures};
+  return {holder, disk,
+          sign(OfferPiece::kType, signed_fields(step), signed_fields(key), holder, disk, failures), failures};
 }
 
 bool Signer::is_genuine(const StepName& step, const RecordKey& key, const Receipt& shown) const {
@@ -43,13 +63,15 @@ Result<Holders> Signer::holders_of(const StepName& step, const RecordKey& key, c
 }
 
 Staged Signer::staged(const StepName& step, Slot slot, const Binding& binding, Holders holders) const {
-  const uint64_t code = sign(PrepareBlocks::kType, step, slot, binding, holders);
+  const uint64_t code =
+      sign(PrepareBlocks::kType, signed_fields(step), slot, signed_fields(binding), holders);
   return {binding, std::move(holders), code};
 }
 
 bool Signer::is_genuine(const StepName& step, const RecordKey& key, const Staged& staged) const {
   return staged.binding->digest == key.digest &&
-         staged.signature == sign(PrepareBlocks::kType, step, key.slot, *staged.binding, staged.holders);
+         staged.signature == sign(PrepareBlocks::kType, signed_fields(step), key.slot,
+                                  signed_fields(*staged.binding), staged.holders);
 }
 
 Result<> Signer::check_earlier_parts(const Record& record) const {

@@ -40,6 +40,7 @@ Result<PoolFile> complete(PoolFile pool, const std::string& catalog) {
   if (pool.etcd_prefix.empty()) pool.etcd_prefix = "/tidepool-" + key_to_hex(random_key()).substr(0, 12);
   if (!pool.etcd_prefix.ends_with('/')) pool.etcd_prefix += '/';
   pool.credentials.key = random_key();
+  pool.level = kWireVersion;
   return pool;
 }
 

@@ -36,13 +36,32 @@ Result<> upgrade_pool(const std::string& path) {
       .map([] { fmt::print("The store is up to date.\n"); });
 }
 
-Action define(CLI::App& app) {
-  auto pool = std::make_shared<std::string>();
-  add_pool_argument(app, *pool);
-  return [pool] { return upgrade_pool(*pool); };
+Result<> finish(const std::string& path) {
+  const Result<PoolFile> pool = read_operator_file(path);
+  if (!pool) return fail(pool.error());
+  if (Result<> raised = raise_level_in_etcd(*pool); !raised) return raised;
+  if (const Result<> kept = pool->level == kWireVersion ? Result<>() : replace_level(path, kWireVersion);
+      !kept)
+    return fail(kept.error().code, "the pool has the new level, but its pool file does not: {}",
+                kept.error().message);
+  fmt::print("The pool has level {}.\n", kWireVersion);
+  return {};
 }
 
-const Command kCommand("upgrade", "Bring what earlier releases left in the store up to date", define);
+struct Options {
+  std::string pool;
+  bool finish = false;
+};
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  add_pool_argument(app, options->pool);
+  app.add_flag("--finish", options->finish,
+               "Raise the pool's level to this release's, once all helpers run it. There is no way back");
+  return [options] { return options->finish ? finish(options->pool) : upgrade_pool(options->pool); };
+}
+
+const Command kCommand("upgrade", "Bring the store, or the pool's level, up to this release", define);
 
 }  // namespace
 }  // namespace tp::cli::upgrade_command

@@ -120,7 +120,7 @@ Task<> Membership::maintain() {
     if (entry.anchor != Incarnation{}) {
       entry.store = proof_.store();
       entry.store_location = proof_.location();
-    } else if (now != nullptr && now->wire_version == kWireVersion) {
+    } else if (now != nullptr && now->wire_version >= kFirstLevel) {
       entry.store = now->store;
       entry.store_location = now->store_location;
     }
@@ -145,6 +145,7 @@ bool Membership::is_of_another_folder(const HelperEntry& entry) const {
 bool Membership::pool_is_foreign() const {
   const Directory& directory = node_.directory;
   const auto is_foreign = [&](const auto& item) { return directory.is_foreign(item.second); };
+  if (!serves_level(directory.level())) return true;
   return !joined_ && directory.ring().empty() && std::ranges::any_of(directory.helpers(), is_foreign);
 }
 

@@ -387,7 +387,7 @@ std::optional<std::string> StoreProof::objection_to_store() const {
     if (id == node_.self.id || entry.state == HelperState::kLost || entry.store == 0) continue;
     const bool is_elsewhere = !entry.store_location.empty() && entry.store_location != location_;
     // Earlier releases hashed the ids of all shards.
-    const bool is_comparable = entry.wire_version == kWireVersion || !location_.starts_with("shards://");
+    const bool is_comparable = entry.wire_version >= kFirstLevel || !location_.starts_with("shards://");
     if ((is_comparable && entry.store != store_) || (is_newcomer && is_elsewhere)) {
       return fmt::format(
           "helper '{}' had another store. Use that store, or start, drain or forget that helper first", id);

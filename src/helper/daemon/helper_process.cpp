@@ -16,6 +16,7 @@
 #include "common/net/event_loop.hpp"
 #include "common/pool/private_file.hpp"
 #include "helper/core/generation.hpp"
+#include "helper/core/level_keeper.hpp"
 #include "helper/daemon/addresses.hpp"
 #include "helper/daemon/append_desk.hpp"
 #include "helper/daemon/folder_writes.hpp"
@@ -27,6 +28,7 @@
 #include "helper/daemon/revocations.hpp"
 #include "helper/daemon/stop_signals.hpp"
 #include "helper/disk/segment_journal.hpp"
+#include "helper/node/level.hpp"
 #include "helper/setup/allegiance.hpp"
 #include "helper/setup/folder_id.hpp"
 #include "helper/setup/folder_place.hpp"
@@ -165,8 +167,21 @@ Task<> show_headway(const HelperEnv& env, const Helper& helper, std::string dir)
 }
 
 Result<> serve(EventLoop& loop, const HelperConfig& config, LateStore& store, const HelperEnv& env,
-               FolderWrites& writes) {
+               FolderWrites& writes, uint8_t level) {
   Helper helper(config, env);
+  std::optional<Error> wrong_release;
+  const LevelKeeper level_keeper(
+      helper.node(), level,
+      [&](uint8_t raised) {
+        spdlog::info("the pool has level {}", raised);
+        writes.make([dir = config.dir, raised] {
+          if (const Result<> kept = remember_level(dir, raised); !kept) spdlog::warn(kept.error().message);
+        });
+      },
+      [&](Error why) {
+        wrong_release = std::move(why);
+        loop.stop();
+      });
   Revocations revocations(helper.node(), env.network, store, config.dir, writes);
   const Generation generation(helper.node(), read_place(config.dir).value_or(FolderPlace()).generations,
                               [&](const Generations& heard) {
@@ -200,6 +215,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, LateStore& store, co
   scope.spawn(upgrade::upgrade_store_when_oldest(helper.node()));
   for (const Journal* journal : {&env.records, &env.votes}) scope.spawn(restart_once_readable(env, *journal));
   loop.run();
+  if (wrong_release) return fail(*wrong_release);
   if (const std::optional<Error> refusal = helper.refusal()) return fail(*refusal);
   // Nothing here is needed any more, so a thread that hangs on the disk or in the store is not waited for.
   std::signal(SIGALRM, [](int /*signal*/) { std::_Exit(0); });
@@ -225,6 +241,8 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   HelperConfig& config = options.config;
   config.feed.seeds = pool.seeds;
   config.signing_key = derive_signing_key(pool.credentials.key);
+  const uint8_t level = std::max(pool.level, remembered_level(config.dir));
+  if (level > kWireVersion) return check_level(level);
   if (Result<> taken = take_identity(config); !taken) return taken;
   if (Result<> own = remember_pool(config.dir, pool); !own) return own;
   if (Result<> let_in = wait_if_moved(pool, config.dir, config.id); !let_in) return let_in;
@@ -265,8 +283,8 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   for (size_t lane = 0; lane < kLanes; ++lane)
     workers->run(
         static_cast<Lane>(lane), [] {}, [] {});
-  Result<> served =
-      serve(*loop, config, store, {*loop, **network, *kv, *workers, store, **records, **votes}, writes);
+  Result<> served = serve(*loop, config, store, {*loop, **network, *kv, *workers, store, **records, **votes},
+                          writes, level);
   workers.reset();
   if (alarm(0) > 0) alarm(2);
   return served;

@@ -65,6 +65,7 @@ void Directory::apply(const KvUpdate& update) {
     alive_.clear();
     anchor_ = {};
     failures_ = {};
+    level_ = {};
     revoked_.clear();
   }
   helpers_changed_ = revoked_changed_ = update.reset;
@@ -93,6 +94,8 @@ void Directory::apply(const KvUpdate& update) {
       apply_lease(change);
     } else if (change.key == keys::kFailures) {
       failures_ = failures_in(change);
+    } else if (change.key == keys::kLevel) {
+      level_ = parse<LevelEntry>(change).value_or(LevelEntry{.modified = change.value ? change.modified : 0});
     }
   }
   std::erase_if(departed_, [this](const Identity& old) { return helper(old.incarnation) != nullptr; });
@@ -230,12 +233,12 @@ const HelperEntry* Directory::helper(Incarnation incarnation) const {
 }
 
 HelperState Directory::state_of(const HelperEntry& entry) const {
-  const bool is_heard = alive_.contains(entry.identity.incarnation) && entry.wire_version == kWireVersion;
+  const bool is_heard = alive_.contains(entry.identity.incarnation) && works_with(entry.wire_version);
   return is_heard || entry.state == HelperState::kLost ? entry.state : HelperState::kSilent;
 }
 
 bool Directory::is_foreign(const HelperEntry& entry) const {
-  return entry.wire_version != kWireVersion && alive_.contains(entry.identity.incarnation);
+  return !works_with(entry.wire_version) && alive_.contains(entry.identity.incarnation);
 }
 
 bool Directory::is_active(Incarnation incarnation) const {

@@ -39,7 +39,7 @@ class Directory {
   [[nodiscard]] const HelperEntry* helper(const HelperId& id) const;
   [[nodiscard]] const HelperEntry* helper(Incarnation incarnation) const;
   [[nodiscard]] HelperState state_of(const HelperEntry& entry) const;
-  // True if it runs, but speaks another wire version. It counts as silent.
+  // True if it runs, but is of a release that this one cannot work with. It counts as silent.
   [[nodiscard]] bool is_foreign(const HelperEntry& entry) const;
   [[nodiscard]] bool is_active(Incarnation incarnation) const;
   // True if it is listed, or was while this copy was kept, or the entry of a later incarnation has named it.
@@ -55,6 +55,9 @@ class Directory {
   // How many failures the pool is set to bear. A change of it counts as one of the helpers, and of the view.
   [[nodiscard]] uint32_t failures() const { return failures_.setting.failures; }
   [[nodiscard]] const FailuresEntry& failures_entry() const { return failures_; }
+  // The wire version whose messages, fields and formats this helper may use.
+  [[nodiscard]] uint8_t level() const { return level_.level; }
+  [[nodiscard]] const LevelEntry& level_entry() const { return level_; }
   [[nodiscard]] const TokenIds& revoked() const { return revoked_; }
 
   [[nodiscard]] const std::map<RunId, RunRef>& runs() const { return runs_; }
@@ -98,6 +101,7 @@ class Directory {
   std::deque<Incarnation> remembered_by_age_;
   HelperEntry anchor_;
   FailuresEntry failures_;
+  LevelEntry level_;
   TokenIds revoked_;
   HelperOrder ring_;
   HelperOrder by_age_;

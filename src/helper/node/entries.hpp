@@ -3,11 +3,13 @@
 //   pool/helpers/ID            HelperEntry, from joining until drained
 //   pool/alive/INCARNATION     under the helper's lease
 //   pool/ledgers/NAME/RUN/UID  RunEntry, until the run has been parked for a while. Only a hint
-//   pool/barrier               written by a helper that must know that its watch has caught up, or deletes a
-//   key pool/anchor/WIRE           HelperEntry of the helper whose store counts as the pool's pool/failures
-//   FailuresEntry, unless the pool has always been set to bear one pool/revoked/TOKEN         empty; the
-//   token with this id is revoked history                    changed by a helper that finds etcd emptied or
-//   restored marks/NUMBER               for a moment, to tell whether another helper has the same etcd
+//   pool/barrier               written by a helper that waits for its watch to catch up, or deletes a key
+//   pool/anchor/6              HelperEntry of the helper whose store counts as the pool's
+//   pool/failures              FailuresEntry, unless the pool has always been set to bear one
+//   pool/level                 LevelEntry, unless the pool has the first level
+//   pool/revoked/TOKEN         empty; the token with this id is revoked
+//   history                    changed by a helper that finds etcd emptied or restored
+//   marks/NUMBER               for a moment, to tell whether another helper has the same etcd
 #pragma once
 
 #include "common/env/kv.hpp"
@@ -51,6 +53,12 @@ struct FailuresEntry {
   MSGPACK_DEFINE(setting)
 };
 
+struct LevelEntry {
+  uint8_t level = kFirstLevel;
+  Revision modified = 0;  // Not stored: etcd's.
+  MSGPACK_DEFINE(level)
+};
+
 // A run, in an epoch that is decided.
 struct RunEntry {
   Declaration declaration;  // Abridged.
@@ -77,6 +85,7 @@ constexpr std::string_view kRuns = "pool/ledgers/";
 constexpr std::string_view kEarlierRuns = "pool/runs/";  // Then NAME/RUN, before release 0.3.0.
 constexpr std::string_view kBarrier = "pool/barrier";
 constexpr std::string_view kFailures = "pool/failures";
+constexpr std::string_view kLevel = "pool/level";
 constexpr std::string_view kRevoked = "pool/revoked/";
 constexpr std::string_view kOwnFolderSuffix = "+";  // Of a run's key: see RunUid.
 
@@ -84,8 +93,8 @@ inline std::string helper(const HelperId& id) { return std::string(kHelpers) + i
 inline std::string alive(Incarnation incarnation) {
   return fmt::format("{}{:016x}", kAlive, static_cast<uint64_t>(incarnation));
 }
-// Helpers of two releases cannot ask each other, and would take one key from each other for ever.
-inline std::string anchor() { return fmt::format("pool/anchor/{}", kWireVersion); }
+// Helpers from before the first level cannot ask later ones, so each of those releases has a key of its own.
+inline std::string anchor() { return fmt::format("pool/anchor/{}", kFirstLevel); }
 inline std::string mark(uint64_t number) { return fmt::format("marks/{:016x}", number); }
 inline std::string run(const RunId& id) {
   return fmt::format("{}{}/{:016x}{}", kRuns, layout::home_folder(id), static_cast<uint64_t>(id.uid),
@@ -107,6 +116,11 @@ inline KvTransaction removal_of(const std::string& key, Revision modified) {
 
 inline KvTransaction replace(const FailuresEntry& entry) {
   const std::string key(keys::kFailures);
+  return {.unchanged = {{key, entry.modified}}, .puts = {{key, serialize(entry)}}};
+}
+
+inline KvTransaction replace(const LevelEntry& entry) {
+  const std::string key(keys::kLevel);
   return {.unchanged = {{key, entry.modified}}, .puts = {{key, serialize(entry)}}};
 }
 

@@ -153,6 +153,16 @@ FailureSetting remembered_failures(const fs::path& folder) {
   return is_whole && setting.is_valid() ? setting : FailureSetting();
 }
 
+Result<> remember_level(const fs::path& folder, uint8_t level) {
+  return write_private_file(folder / "level", fmt::format("{}\n", level));
+}
+
+uint8_t remembered_level(const fs::path& folder) {
+  unsigned level = 0;
+  std::ifstream(folder / "level") >> level;
+  return static_cast<uint8_t>(std::clamp<unsigned>(level, kFirstLevel, UINT8_MAX));
+}
+
 FolderState inspect_helper_folder(const fs::path& folder) {
   const std::optional<pid_t> holder = folder_holder(folder);
   const FolderState written = read_phase(folder);

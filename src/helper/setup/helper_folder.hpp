@@ -7,6 +7,7 @@
 //   place, count        where it is, and how far its store had come: see folder_place.hpp, store_counter.hpp
 //   phase               "PID PHASE", for whoever manages the process. Touched as a drain gets on
 //   failures            the last FailureSetting that the helper has heard of, if not the default
+//   level               the highest level that the helper has known its pool to have, if not the first
 //   records/, votes/    the journals
 //   earlier-votes/      what `migrate` has taken out of votes/
 #pragma once
@@ -49,6 +50,10 @@ std::filesystem::file_time_type last_headway(const std::filesystem::path& folder
 Result<> remember_failures(const std::filesystem::path& folder, FailureSetting setting);
 // The default if the folder has none that is whole.
 FailureSetting remembered_failures(const std::filesystem::path& folder);
+
+Result<> remember_level(const std::filesystem::path& folder, uint8_t level);
+// The first level if the folder has none.
+uint8_t remembered_level(const std::filesystem::path& folder);
 
 struct FolderState {
   std::optional<pid_t> pid;  // Of the helper that runs in it.

@@ -6,6 +6,7 @@
 
 #include "common/net/event_loop.hpp"
 #include "common/store/identity.hpp"
+#include "helper/node/level.hpp"
 #include "helper/node/take_over_keys.hpp"
 
 namespace tp {
@@ -77,6 +78,22 @@ Result<> check_prefix_is_free(const PoolFile& pool) {
               pool.etcd_prefix);
 }
 
+Result<> raise_level_in_etcd(const PoolFile& pool) {
+  const Result<Rows> rows = rows_in_etcd(pool, keys::kWatched, 5s);
+  if (!rows) return fail(rows.error());
+  Directory directory;
+  {
+    const Hush hush;
+    directory.apply({.reset = true, .changes = *rows});
+  }
+  return plan_raise(directory, pool.level).and_then([&](const LevelEntry& raised) {
+    return write_to_etcd(pool, replace(raised)).and_then([](bool has_won) -> Result<> {
+      if (has_won) return {};
+      return fail(Code::kUnavailable, "the pool's level has just changed; try again");
+    });
+  });
+}
+
 Result<> name_store_in_etcd(const PoolFile& pool) {
   const Result<uint64_t> store =
       open_store(pool.store, StoreAge::kMustExist).and_then([](const std::unique_ptr<Store>& opened) {
@@ -94,7 +111,7 @@ Result<> name_store_in_etcd(const PoolFile& pool) {
   for (const KvChange& row : rows_in_etcd(pool, keys::kHelpers, 5s).value_or(Rows())) {
     const Result<HelperEntry> entry = deserialize<HelperEntry>(bytes_of(row.value.value_or("")));
     if (!entry || entry->state == HelperState::kLost || entry->store == 0 ||
-        entry->wire_version != kWireVersion)
+        entry->wire_version < kFirstLevel)
       continue;
     if (entry->store == *store) return {};
     return fail(Code::kConflict, "helper '{}' has another store, at {}. Drain or forget it first",

@@ -12,6 +12,9 @@ Result<PoolFile> read_operator_file(const std::filesystem::path& path);
 Result<> check_etcd(const PoolFile& pool);
 Result<> check_prefix_is_free(const PoolFile& pool);
 
+// Gives the pool this release's level. kConflict while it lists a helper of an earlier release. Blocks.
+Result<> raise_level_in_etcd(const PoolFile& pool);
+
 // Makes the file's store the pool's. kConflict while a helper that has not drained has another. Blocks.
 Result<> name_store_in_etcd(const PoolFile& pool);
 // Lets in the helpers that wait because their folders have moved, and returns their ids. Blocks.

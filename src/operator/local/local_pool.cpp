@@ -92,7 +92,8 @@ Result<> create(PoolFolder& folder, const UpOptions& options) {
                                                 .etcd_ca_file = "tls/ca.pem",
                                                 .etcd_cert_file = "tls/client.pem",
                                                 .etcd_key_file = "tls/client.key",
-                                                .failures = options.failures.value_or(1)});
+                                                .failures = options.failures.value_or(1),
+                                                .level = kWireVersion});
   });
 }
 
