@@ -10,12 +10,11 @@ import numpy as np
 import pytest
 
 import tidepool
-from support.build import ROOT
+from support.build import WIRE_VERSION
 from support.dashboard import running_dashboard
 from support.processes import wait_until
 
 FIELDS = {"u": tidepool.Field((1,), "float32", 1, lossless=True)}
-VERSION = int(re.findall(r"kWireVersion = (\d+)", (ROOT / "src/common/env/wire_version.hpp").read_text())[0])
 
 
 @contextlib.contextmanager
@@ -45,12 +44,12 @@ def test_a_rank_is_told_at_once_that_the_helpers_are_old(shared_pool, tmp_path, 
         seeds = f'seeds = ["127.0.0.1:{port}"]'
         (tmp_path / "pool.toml").write_text(re.sub(r"seeds = \[[^]]*]", seeds, shared_pool.file.read_text()))
         with tidepool.connect(tmp_path, uplink=uplink) as client:
-            with pytest.raises(tidepool.Denied, match=f"1 and this program version {VERSION}.* earlier"):
+            with pytest.raises(tidepool.Denied, match=f"1 and this program version {WIRE_VERSION}.* earlier"):
                 client.open("jet", fields=FIELDS)
 
 
 @pytest.mark.parametrize("uplink", ["shared", "private"])
-def test_a_running_job_is_told_that_its_pool_has_been_upgraded(pool, uplink):
+def test_a_running_job_is_told_that_its_pool_has_been_upgraded_twice(pool, uplink):
     client = tidepool.connect(pool.file, uplink=uplink)
     run = client.open("jet", fields=FIELDS)
     run.put(0, "u", 0, (0,), np.ones(1, "float32"))
@@ -59,7 +58,7 @@ def test_a_running_job_is_told_that_its_pool_has_been_upgraded(pool, uplink):
     pool.kill()
     with contextlib.ExitStack() as upgraded:
         for port in ports:
-            upgraded.enter_context(helper_of_version(VERSION + 1, port))
+            upgraded.enter_context(helper_of_version(WIRE_VERSION + 2, port))
         run.put(1, "u", 0, (0,), np.ones(1, "float32"))
         try:
             with pytest.raises(tidepool.Denied, match="a later release"):
@@ -76,7 +75,7 @@ def test_a_helper_gives_an_old_rank_its_version_and_tells_the_operator(pool):
     assert pool.status()["healthy"]
     with socket.create_connection((host, int(port)), timeout=30) as link, link.makefile("rb") as answer:
         link.sendall(b"TIDEPL?\x01" + bytes(33))
-        assert answer.read() == b"TIDEPL!" + bytes([VERSION])
+        assert answer.read() == b"TIDEPL!" + bytes([WIRE_VERSION])
     alert, = pool.status()["alerts"]
     assert "an earlier release" in alert and "wire version 1," in alert and alert.endswith(": 127.0.0.1")
     log = (pool.dir / f"logs/{helper['id']}.log").read_text()

@@ -1,12 +1,14 @@
 """The build under test: $TIDEPOOL_BUILD, or build/."""
 
 import os
+import re
 import subprocess
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("TIDEPOOL_BUILD", ROOT / "build")).resolve()
 TIDEPOOL = BUILD / "bin" / "tidepool"
+WIRE_VERSION = int(re.findall(r"kWireVersion = (\d+)", (ROOT / "src/common/env/wire_version.hpp").read_text())[0])
 
 
 def run_tidepool(*args, **options):

@@ -27,6 +27,7 @@ class Cluster(LocalPool):
         self.processes = {}
         self.options = {}  # Further ones, by helper.
         self.variables = {}  # Of every helper's environment.
+        self.programs = {}  # By helper, where that is not the build under test.
         self.ids = {}  # By helper, where that is not its name.
         self.ports = {name: free_port() for name in SEEDS}
         seeds = ",".join(f"127.0.0.1:{port}" for port in self.ports.values())
@@ -41,8 +42,8 @@ class Cluster(LocalPool):
         for name in names:
             with open(self.dir / f"{name}.log", "a") as log:
                 self.processes[name] = subprocess.Popen(
-                    [TIDEPOOL, "helper", self.file, "--dir", self.dir / name, "--domain", name,
-                     "--id", self.ids.get(name, name),
+                    [self.programs.get(name, TIDEPOOL), "helper", self.file, "--dir", self.dir / name,
+                     "--domain", name, "--id", self.ids.get(name, name),
                      "--listen", f"127.0.0.1:{self.ports.get(name) or free_port()}",
                      *self.options.get(name, ())], stderr=log, env={**os.environ, **self.variables})
 
