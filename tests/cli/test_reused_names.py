@@ -11,6 +11,7 @@ import pytest
 import xarray
 
 import tidepool
+from support import by_hand
 from support.bucket import serve_bucket
 from support.layout import RunPaths
 from support.writing import save
@@ -178,7 +179,7 @@ def test_an_earlier_copy_is_not_taken_for_the_run_that_went_on_from_it(pool):
     shutil.copytree(pool.store / "jet/spin", pool.store / "jet/r")
     with job(pool, "jet") as sim:
         send(sim, 1, 1)
-    shutil.rmtree(pool.store / "jet/r")
+    by_hand.remove(pool.store / "jet/r")
     shutil.copytree(pool.store / "jet/spin", pool.store / "jet/r")
     for _ in "while the pool has the run", "afterwards":
         with pytest.raises(tidepool.Conflict, match="earlier copy"), job(pool, "jet"):

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from support import by_hand
 from support.layout import RunPaths
 from support.processes import wait_until
 from support.windows import closed_windows
@@ -89,7 +90,7 @@ def test_a_timeline_s_follower_goes_back_to_a_restored_run_and_on_with_it(pool, 
 @pytest.mark.parametrize("how", ["--from", "--run"])
 def test_a_copy_that_was_put_in_its_place_becomes_the_only_run(pool, backup, how):
     former = RunPaths(pool.store, "jet", "r")
-    shutil.rmtree(former.home)
+    by_hand.remove(former.home)
     shutil.copytree(backup, former.home)
     pool.run("restore", "jet", how, former.home if how == "--from" else "r")
     assert not former.folder.exists()

@@ -1,11 +1,11 @@
 """The known issues and limits of writing. journal/ says why each stays."""
 
-import shutil
 
 import numpy as np
 import pytest
 
 import tidepool
+from support import by_hand
 from support.processes import wait_until
 from support.writing import published, save
 from writer.ranks import run
@@ -49,7 +49,7 @@ def test_a_removed_run_s_handle_cannot_send_to_its_namesake(shared_pool):
             save(sim, 0, "u", block, (4 * block,), BLOCK)
         published(shared_pool, "namesake", 0)
         shared_pool.run("close", "namesake")
-        shutil.rmtree(shared_pool.store / "namesake")
+        by_hand.remove(shared_pool.store / "namesake")
         # A helper that is slow to see the removal says that the run is closed.
         anew = "start(2, run='r'); put([0], 0); put([0], 1)"
         wait_until(lambda: run(shared_pool, "namesake", anew).returncode == 0, what="the new run")

@@ -1,7 +1,6 @@
 """A put that was taken is saved, whatever other calls and threads do."""
 
 import os
-import shutil
 import signal
 import threading
 import time
@@ -11,6 +10,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from support import by_hand
 from support.processes import wait_until
 from support.uplinks import uplinks
 from support.writing import paused, published, save
@@ -144,7 +144,7 @@ def test_a_connection_does_not_take_a_new_run_for_the_removed_one_that_it_knows(
         client.open("anew", "r", fields=fields).put(0, "u", 0, (0,), BLOCK)
         published(shared_pool, "anew", 0)
         shared_pool.run("close", "anew")
-        shutil.rmtree(shared_pool.store / "anew")
+        by_hand.remove(shared_pool.store / "anew")
         # A helper that is slow to see the removal says that the run is closed.
         wait_until(lambda: run(shared_pool, "anew", "start(run='r'); put([0], value=2)").returncode == 0,
                    what="the run to be written anew")
@@ -164,7 +164,7 @@ def test_a_new_connection_may_finish_a_removed_run_s_namesake_with_an_earlier_st
             sim.put(step, "u", 0, (0,), BLOCK)
     published(shared_pool, "shorter", 1)
     shared_pool.run("close", "shorter")
-    shutil.rmtree(shared_pool.store / "shorter")
+    by_hand.remove(shared_pool.store / "shorter")
     wait_until(lambda: run(shared_pool, "shorter", "start(run='r'); put([0])").returncode == 0,
                what="the run to be written anew")
     with tidepool.connect(shared_pool.file) as client:

@@ -2,7 +2,6 @@
 
 import os
 import re
-import shutil
 import signal
 import subprocess
 
@@ -10,6 +9,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from support import by_hand
 from support.build import BUILD, run_program
 from support.launchers import MPICH, OPEN_MPI
 from support.layout import RunPaths
@@ -312,7 +312,7 @@ def test_a_lone_process_that_closes_too_far_past_a_skipped_step_fails_instead_of
 def test_a_rerun_after_its_folder_was_removed_is_a_new_run(pool):
     text = "start(run='r'); put([0, 1]); pool.close()"
     assert_quiet(run(pool, "jet", text))
-    shutil.rmtree(pool.store / "jet")
+    by_hand.remove(pool.store / "jet")
     assert_quiet(run(pool, "jet", text))
     assert steps(pool, "jet") == [0, 1]
 
