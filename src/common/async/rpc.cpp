@@ -6,18 +6,19 @@ namespace {
 struct WireError {
   Code code = Code::kUnavailable;
   std::string message;
-  MSGPACK_DEFINE(code, message)
+  WaitCause cause{};
+  MSGPACK_DEFINE(code, message, cause)
 };
 
 Error decode_error(ByteSpan head) {
   Result<WireError> error = deserialize<WireError>(head);
-  return error ? Error{error->code, std::move(error->message)} : error.error();
+  return error ? Error{error->code, std::move(error->message), error->cause} : error.error();
 }
 
 }  // namespace
 
 void Caller::refuse(const Error& error) const {
-  send(FrameKind::kError, serialize(WireError{error.code, error.message}));
+  send(FrameKind::kError, serialize(WireError{error.code, error.message, error.cause}));
 }
 
 void Caller::report_progress(uint64_t progress) const { send(FrameKind::kProgress, serialize(progress)); }

@@ -24,9 +24,12 @@ enum class Code : uint8_t {
   kRevoked = 10,     // The pool has proved that it no longer takes this token. Permanent.
 };
 
+enum class WaitCause : uint8_t;  // See common/protocol/cause.hpp.
+
 struct Error {
   Code code = Code::kUnavailable;
   std::string message;
+  WaitCause cause{};  // Of a refusal that makes a rank wait.
 
   // True if repeating the same request cannot help.
   [[nodiscard]] bool permanent() const { return code <= Code::kClosed || code == Code::kRevoked; }

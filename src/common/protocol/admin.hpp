@@ -210,6 +210,24 @@ struct RefusedPeer {
   MSGPACK_DEFINE(host, wire_version)
 };
 
+// How one shard of a store takes writes.
+struct ShardHealth {
+  uint32_t shard = 0;
+  std::string location;      // Empty if it is not known.
+  Trouble trouble;           // kStoreFull, kStoreFails or kStoreSlow, if any.
+  uint32_t late_writes = 0;  // In a row, up to the last.
+  MSGPACK_DEFINE(shard, location, trouble, late_writes)
+};
+
+// What should be alike on all helpers, or may have been set up wrongly.
+struct HelperSetup {
+  std::string release;
+  std::optional<std::map<std::string, std::string>> plugins;  // Each file's digest, once they are read.
+  std::string staging_on;  // The kind of file system, unless that is on a disk of its machine.
+  bool stages_in_memory = false;
+  MSGPACK_DEFINE(release, plugins, staging_on, stages_in_memory)
+};
+
 struct HelperReport {
   std::map<std::string, uint64_t> counters;  // Events since the helper started.
   std::map<std::string, double> gauges;      // Queue and memory now.
@@ -220,10 +238,16 @@ struct HelperReport {
   std::vector<SenderState> senders;
   std::vector<RefusedPeer> refused;
   std::vector<std::string> upkeep_waits;  // A sentence for each run whose windows or expiry must wait.
-  MSGPACK_DEFINE(counters, gauges, runs, clock_ms, backlogs, id, senders, refused, upkeep_waits)
+  Trouble staging;                        // Why it has no room for blocks.
+  Trouble store;                          // Why its records do not get into the store.
+  std::vector<ShardHealth> shards;        // Those that it has lately written packs to.
+  std::vector<StepBegun> begun;           // That no writer has ended.
+  HelperSetup setup;
+  MSGPACK_DEFINE(counters, gauges, runs, clock_ms, backlogs, id, senders, refused, upkeep_waits, staging,
+                 store, shards, begun, setup)
 };
 
-// About the helper that is asked.
+// About the helper that is asked. A token gets only what is about its user's runs.
 struct GetHelperReport {
   static constexpr uint16_t kType = 66;
   using Reply = HelperReport;
@@ -234,8 +258,9 @@ struct GetHelperReport {
 struct ServiceHealth {
   std::string etcd_error;
   std::string store_error;
-  std::string etcd_members_error;  // Empty if all of etcd's members answer, or it takes no write anyway.
-  MSGPACK_DEFINE(etcd_error, store_error, etcd_members_error)
+  std::string etcd_members_error;   // Empty if all of etcd's members answer, or it takes no write anyway.
+  std::vector<ShardHealth> shards;  // All that take new files, if the store has several.
+  MSGPACK_DEFINE(etcd_error, store_error, etcd_members_error, shards)
 };
 
 // Answers within a few seconds.

@@ -4,6 +4,7 @@
 
 #include "common/async/rpc.hpp"
 #include "common/format/declaration.hpp"
+#include "common/protocol/cause.hpp"
 
 namespace tp {
 
@@ -15,18 +16,40 @@ struct RunWait {
   RunId run;
   uint32_t waited_ms = 0;
   std::string cause;
-  MSGPACK_DEFINE(run, waited_ms, cause)
+  WaitCause kind{};
+  MSGPACK_DEFINE(run, waited_ms, cause, kind)
+};
+
+struct PulseAnswer {
+  // How long packets have lately queued between this helper and those of other machines, if it has looked.
+  std::optional<uint32_t> queue_ms;
+  MSGPACK_DEFINE(queue_ms)
 };
 
 // To any active helper. Among those of one sender, the highest serial counts.
 struct Pulse {
   static constexpr uint16_t kType = 69;
-  using Reply = NoReply;
+  using Reply = PulseAnswer;
   static constexpr size_t kMostRuns = 256;
   uint64_t sender = 0;  // Random.
   uint64_t serial = 0;
   std::vector<RunWait> runs;  // All that its ranks use. With none, this helper need not expect another.
   MSGPACK_DEFINE(sender, serial, runs)
+};
+
+// A writer keeps a small step to itself until it ends it, so the pool would not know of one that hangs or
+// dies meanwhile. The first writer of a run tells any helper of a step that stays open, and that one tells
+// the members of the run's ledger. It is only shown to operators.
+struct StepBegun {
+  static constexpr uint16_t kType = 175;
+  using Reply = NoReply;
+  RunId run;
+  StepIndex step = 0;
+  int64_t number = 0;
+  int64_t quiet_ms = 0;  // Since it began the step, or last sent a part of it.
+  int64_t usual_ms = 0;  // The longest such time in the step before.
+  bool is_for_member = false;
+  MSGPACK_DEFINE(run, step, number, quiet_ms, usual_ms, is_for_member)
 };
 
 }  // namespace tp

@@ -3,6 +3,7 @@
 
 #include "common/async/rpc.hpp"
 #include "common/format/record.hpp"
+#include "common/protocol/cause.hpp"
 #include "common/protocol/names.hpp"
 #include "common/protocol/view.hpp"
 
@@ -29,13 +30,16 @@ struct PerBlock {
   T value{};
   std::optional<Code> error;
   std::string message;
-  MSGPACK_DEFINE(value, error, message)
+  WaitCause cause{};
+  MSGPACK_DEFINE(value, error, message, cause)
 
   static PerBlock of(Result<T> result) {
     if (result) return {std::move(*result), {}, {}};
-    return {{}, result.error().code, std::move(result.error().message)};
+    return {{}, result.error().code, std::move(result.error().message), result.error().cause};
   }
-  [[nodiscard]] Result<T> result() const { return error ? Result<T>(fail(Error{*error, message})) : value; }
+  [[nodiscard]] Result<T> result() const {
+    return error ? Result<T>(fail(Error{*error, message, cause})) : value;
+  }
 };
 
 struct GetView {

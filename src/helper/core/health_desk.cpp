@@ -32,7 +32,7 @@ void HealthDesk::on_pulse(Pulse pulse, const Caller& caller) {
   senders_.hear(caller.link(), std::move(pulse));
   heard_.ring();
   if (!is_active) return caller.refuse({Code::kUnavailable, "the helper is not active"});
-  caller.reply(NoReply{});
+  caller.reply(PulseAnswer{});
 }
 
 void HealthDesk::on_run_changed(const RunId& id) {

@@ -72,7 +72,7 @@ Task<> Pulses::keep_telling() {
       if (const Address to = choose_helper(); !to.empty()) {
         const Told told = told_[to] = {peers_.link(to), ++pulse_.serial};
         rpc_.call(told.link, pulse_, {.patience = kMemory},
-                  [this, alive = std::weak_ptr(alive_), to, told, now](const Result<NoReply>& answer) {
+                  [this, alive = std::weak_ptr(alive_), to, told, now](const Result<PulseAnswer>& answer) {
                     if (answer && !alive.expired()) on_answer(to, told.serial, loop_.now() - now);
                   });
       }
