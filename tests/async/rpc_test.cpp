@@ -69,7 +69,7 @@ TEST_F(RpcTest, ASecondHandlerForOneTypeStopsTheProcess) {
 
 TEST_F(RpcTest, RefusesBadRequestsAndKeepsTheLink) {
   EXPECT_EQ(call(Admin{}).error().code, Code::kDenied);
-  EXPECT_EQ(call(Unknown{}).error().code, Code::kInvalid);
+  EXPECT_EQ(call(Unknown{}).error().code, Code::kUnsupported);
   EXPECT_EQ(call(MalformedEcho{}).error().code, Code::kInvalid);
   EXPECT_TRUE(call(Echo{}));
 }

@@ -111,7 +111,7 @@ void Rpc::dispatch(LinkId link, const Principal& peer, const Frame& frame) {
   const Result<CallsInProgress::Place> place = in_progress_.admit(link, frame.head.size(), is_ranks);
   const Caller caller(network_, link, frame.call, peer, place.value_or(nullptr));
   if (service == services_.end()) {
-    caller.refuse({Code::kInvalid, fmt::format("unknown message type {}", frame.type)});
+    caller.refuse({Code::kUnsupported, fmt::format("unknown message type {}", frame.type)});
   } else if (service->second.access == Access::kPoolKey && !peer.is_pool()) {
     caller.refuse({Code::kDenied, "this needs the pool's key; a user's token can only write simulations"});
   } else if (!place) {

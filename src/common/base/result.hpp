@@ -12,16 +12,17 @@ namespace tp {
 
 // The numbers are part of the wire format.
 enum class Code : uint8_t {
-  kInvalid = 1,      // Bad input. Permanent.
-  kConflict = 2,     // Other bytes or another declaration already hold this name. Permanent.
-  kDenied = 3,       // The key does not allow this. Permanent.
-  kClosed = 4,       // The run takes no more blocks. Permanent.
-  kNotFound = 5,     // Absent.
-  kCorrupt = 6,      // Present, but damaged or of an unknown format version.
-  kUnavailable = 7,  // A peer, disk or service failed. A retry may succeed.
-  kTimeout = 8,      // No answer in time. The request may still take effect.
-  kNoSpace = 9,      // The store is full or over its quota. A retry succeeds once there is room.
-  kRevoked = 10,     // The pool has proved that it no longer takes this token. Permanent.
+  kInvalid = 1,       // Bad input. Permanent.
+  kConflict = 2,      // Other bytes or another declaration already hold this name. Permanent.
+  kDenied = 3,        // The key does not allow this. Permanent.
+  kClosed = 4,        // The run takes no more blocks. Permanent.
+  kNotFound = 5,      // Absent.
+  kCorrupt = 6,       // Present, but damaged or of an unknown format version.
+  kUnavailable = 7,   // A peer, disk or service failed. A retry may succeed.
+  kTimeout = 8,       // No answer in time. The request may still take effect.
+  kNoSpace = 9,       // The store is full or over its quota. A retry succeeds once there is room.
+  kRevoked = 10,      // The pool has proved that it no longer takes this token. Permanent.
+  kUnsupported = 11,  // The peer's release lacks this message. A retry succeeds once it is upgraded.
 };
 
 enum class WaitCause : uint8_t;  // See common/protocol/cause.hpp.
