@@ -22,11 +22,9 @@ std::vector<double> values_of(std::string_view text, const std::vector<double>& 
     if (cell >= 0 && cell < x.length) cells[at] = line[cell];
   }
   const size_t count = formula.operands.size();
-  std::vector<double> out(line.size() + kOverrun);
+  std::vector<double> out(line.size());
   Evaluator(formula, std::vector(count, Grid{Axis(), Axis(), x}), std::vector(count, true))
-      .run(frame, std::vector(count, OperandCells{{cells.data()}, strides_of(frame.lengths())}), false,
-           reinterpret_cast<std::byte*>(out.data()));
-  out.resize(line.size());
+      .run(frame, std::vector(count, OperandCells{{cells.data()}, strides_of(frame.lengths())}), out.data());
   return out;
 }
 

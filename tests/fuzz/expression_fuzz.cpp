@@ -14,8 +14,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::vector<bool> is_full(count, true);
   is_full.back() = count == 1;
   if (count > 1) operands.back().strides = {};
-  std::vector<float> out(frame.box.cells() + kOverrun);
-  Evaluator(*formula, std::vector(count, grid), is_full)
-      .run(frame, operands, true, reinterpret_cast<std::byte*>(out.data()));
+  std::vector<double> out(frame.box.cells());
+  Evaluator(*formula, std::vector(count, grid), is_full).run(frame, operands, out.data());
   return 0;
 }

@@ -55,6 +55,4 @@ def check_derived(field, expected, slack=1e-10):
     np.testing.assert_array_equal(np.isfinite(values), is_finite)
     values, expected = values[is_finite], expected[is_finite]
     allowed = field.info.error * (abs(expected) if field.info.bound == "pointwise" else 1)
-    if field.info.bound == "lossless" and field.dtype == "float32":
-        allowed = abs(expected) * 2.0**-23
     assert (abs(values - expected) <= allowed + slack * max(1, abs(expected).max(initial=0))).all()

@@ -44,7 +44,7 @@ std::set<std::vector<float>> derived_after(const std::function<void(InterruptedS
     const std::vector<int64_t> numbers = derived.steps().value();
     for (const int64_t number : numbers) {
       const Step step = derived.step(number).value();
-      cells.push_back(first_cell(step, "half"));
+      cells.push_back(static_cast<float>(first_cell<double>(step, "half")));
       const FieldResult& slope = *step.field("slope").value();
       EXPECT_EQ(slope.stats.count, 24);
       EXPECT_TRUE(step.attachment(slope, slope.attachments.at(0).name));

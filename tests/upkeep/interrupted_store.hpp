@@ -90,8 +90,9 @@ inline Run run_in(Store& store, const RunId& id) {
   return borrow_run(store, read_run_info(store, id).value());
 }
 
-inline float first_cell(const Step& step, std::string_view field) {
-  float cell = 0;
+template <class Cell = float>
+Cell first_cell(const Step& step, std::string_view field) {
+  Cell cell = 0;
   step.read(*step.field(field).value(), Box{{}, {1, 1, 1}}, std::as_writable_bytes(std::span(&cell, 1)))
       .map([] { return true; })
       .value();

@@ -52,7 +52,7 @@ def test_results_and_analyses_are_read_like_any_simulations(shared_pool, tmp_pat
     assert run.steps() == [3, 41] and run[41].time == 20.5
     step, sent = run[41], flow(41)
     check_derived(step["Q"], reference("qcriterion(u, v, w)", sent))
-    assert step["Q"].dtype == "float32" and step["Q"].info.error == 1e-3
+    assert step["Q"].dtype == "float64" and step["Q"].info.error == 1e-3
     assert step.analysis["Q"]["features"]["count"] == ndimage.label(step["Q"][...] > 0.5)[1]
     assert step.analysis["fast"]["features"]["count"] == ndimage.label(abs(sent["u"]) > 1)[1]
     assert step.analysis["fast"]["pictures"]["status"] == "ok"
@@ -162,12 +162,28 @@ def test_the_last_node_of_a_periodic_axis_is_its_first(shared_pool):
     assert_array_equal(step["slope"][...], [-3, 1.5, 3, -1.5, -3])
 
 
-def test_a_bound_below_the_rounding_is_not_claimed(shared_pool):
-    values = noise((100,)) + 1000
-    step = derive(shared_pool, "fine", {"third": Derived("u / 3", abs_error=1e-9)},
-                  lambda step, number: step.put("u", values))[0]
-    assert 1e-9 < step["third"].info.error < 1e-4
-    check_derived(step["third"], values.astype(float) / 3, slack=0)
+@pytest.mark.parametrize("density", [1e-24, 1e-3, 1e3, 1e20])
+def test_a_derived_value_beyond_float32_keeps_the_stated_bound(shared_pool, density):
+    sent = (noise((100,)) + 10) * np.float32(density)
+    exact = sent.astype(float)**2
+    wishes = {"pointwise": Derived("rho**2", pointwise_error=1e-3), "lossless": Derived("rho**2"),
+              "fine": Derived("rho**2", pointwise_error=1e-11), "unstored": Derived("rho**2", store=False),
+              "absolute": Derived("rho**2", abs_error=1e-9), "relative": Derived("rho**2", rel_error=1e-10)}
+    step = derive(shared_pool, f"gas{density}", wishes, lambda step, number: step.put("rho", sent))[0]
+    for name, allowed in [("pointwise", 1e-3 * exact), ("fine", 1e-11 * exact), ("lossless", 0),
+                          ("absolute", 1e-9), ("relative", 1e-10 * np.ptp(exact))]:
+        assert (abs(step[name][...] - exact) <= allowed).all(), name
+        check_derived(step[name], exact, slack=0)
+    assert (step["absolute"].info.error, step["fine"].info.error) == (1e-9, 1e-11)
+    assert {analysis["max"] for analysis in step.analysis.values()} == {exact.max()}
+
+
+def test_a_range_beyond_float64_keeps_a_relative_bound(shared_pool):
+    sent = np.linspace(-1.5, 1.5, 100)
+    step = derive(shared_pool, "vast", {"d": Derived("1e308 * u", rel_error=1e-3)},
+                  lambda step, number: step.put("u", sent))[0]
+    assert step["d"].info.error <= 3e305
+    check_derived(step["d"], 1e308 * sent, slack=0)
 
 
 def test_a_declared_field_that_is_not_due_is_left_out(shared_pool):

@@ -1,6 +1,5 @@
 #include "common/expression/evaluator.hpp"
 
-#include <cstring>
 #include <map>
 #include <set>
 
@@ -178,18 +177,12 @@ class Evaluator::Pass {
   std::vector<Register> registers_;
 };
 
-void Evaluator::run(const Frame& frame, std::span<const OperandCells> operands, bool as_single,
-                    std::byte* out) const {
+void Evaluator::run(const Frame& frame, std::span<const OperandCells> operands, double* out) const {
   Pass pass(*this, frame, operands);
   for (const Stage& stage : std::span(stages_).first(stages_.size() - 1)) pass.keep(stage);
   pass.compute(stages_.back(), [&](const Point& /*cell*/, const double* numbers, size_t count) {
-    prefetch(out, 2 * kRunCells * sizeof(double), count * (as_single ? sizeof(float) : sizeof(double)));
-    if (as_single) {
-      narrow(numbers, reinterpret_cast<float*>(out), count);
-    } else {
-      std::memcpy(out, numbers, count * sizeof(double));
-    }
-    out += count * (as_single ? sizeof(float) : sizeof(double));
+    prefetch(out, 2 * kRunCells * sizeof(double), count * sizeof(double));
+    out = std::copy_n(numbers, count, out);
   });
 }
 

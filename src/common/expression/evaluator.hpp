@@ -35,9 +35,8 @@ class Evaluator {
   // What it keeps for each cell of a frame.
   [[nodiscard]] size_t bytes_for_a_cell() const { return (stages_.size() - 1) * sizeof(double); }
 
-  // The halo is at least the formula's reach, but along axes of one cell. `out` gets the box's cells as
-  // floats or doubles, and has room for kOverrun more.
-  void run(const Frame& frame, std::span<const OperandCells> operands, bool as_single, std::byte* out) const;
+  // The halo is at least the formula's reach, but along axes of one cell. `out` gets the box's cells.
+  void run(const Frame& frame, std::span<const OperandCells> operands, double* out) const;
 
  private:
   struct Instruction {

@@ -58,11 +58,6 @@ void widen_floats(const float* numbers, double* out, size_t count) {
   for (size_t at = 0; at < count; at += hn::Lanes(Tag())) hn::StoreU(load(numbers + at), Tag(), out + at);
 }
 
-void narrow_doubles(const double* numbers, float* out, size_t count) {
-  for (size_t at = 0; at < count; at += hn::Lanes(Tag()))
-    hn::StoreU(hn::DemoteTo(SingleTag(), load(numbers + at)), SingleTag(), out + at);
-}
-
 // A division takes eight times as long as this. The correction gives its very bits, but for rare cases, so
 // that comparisons come out as NumPy's do.
 template <class T>
@@ -116,7 +111,6 @@ namespace tp::expression {
 
 HWY_EXPORT(operate_on);
 HWY_EXPORT(widen_floats);
-HWY_EXPORT(narrow_doubles);
 HWY_EXPORT(divide_any);
 HWY_EXPORT(weigh_any);
 
@@ -124,10 +118,6 @@ void widen(Numbers numbers, double* out, size_t count) {
   if (numbers.are_single)
     return HWY_DYNAMIC_DISPATCH(widen_floats)(static_cast<const float*>(numbers.first), out, count);
   std::copy_n(static_cast<const double*>(numbers.first), count, out);
-}
-
-void narrow(const double* numbers, float* out, size_t count) {
-  HWY_DYNAMIC_DISPATCH(narrow_doubles)(numbers, out, count);
 }
 
 void operate(Op op, const std::array<const double*, 3>& arguments, double* out, size_t count) {

@@ -27,7 +27,6 @@ inline void prefetch(const void* place, size_t ahead, size_t bytes) {
 }
 
 void widen(Numbers numbers, double* out, size_t count);
-void narrow(const double* numbers, float* out, size_t count);
 // For kNegate and those after it. `out` may be an argument.
 void operate(Op op, const std::array<const double*, 3>& arguments, double* out, size_t count);
 // (high - low) / distance

@@ -126,7 +126,7 @@ struct FieldBlock {
 // A field that the pool computes from each published step: see common/format/derived.hpp.
 struct Derivation {
   std::string expression;
-  FieldSpec field;  // Its name and options. It has one cell, and gets its grid and type from its operands.
+  FieldSpec field;  // Its name and options. It has one cell, and gets its grid from its operands.
   MSGPACK_DEFINE(expression, field)
 };
 
@@ -140,13 +140,19 @@ struct Declaration {
   uint32_t writers = 0;
   Expiry expiry;
   std::vector<Derivation> derived;  // Sorted by name.
+  std::string keep_if;              // Unless empty, the pool drops the steps of which it is false: see
+                                    // common/expression/condition.hpp.
 
   static auto members(auto& d) {
-    return std::tie(d.id, d.first_step, d.step_stride, d.fields, d.attributes, d.writers, d.expiry,
-                    d.derived);
+    return std::tie(d.id, d.first_step, d.step_stride, d.fields, d.attributes, d.writers, d.expiry, d.derived,
+                    d.keep_if);
   }
   void msgpack_pack(auto& packer) const {
-    pack_members(packer, members(*this), !derived.empty() ? 0 : expiry.is_set() ? 1 : 2);
+    pack_members(packer, members(*this),
+                 !keep_if.empty()   ? 0
+                 : !derived.empty() ? 1
+                 : expiry.is_set()  ? 2
+                                    : 3);
   }
   void msgpack_unpack(const msgpack::object& object);
 

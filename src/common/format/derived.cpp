@@ -138,10 +138,9 @@ FieldSpec result_of(FieldSpec options, const FittedFormula& fitted) {
   std::tie(field.dimensions, field.shape, field.outer, field.origin, field.spacing, field.axis_names,
            field.nodal) = std::tie(lead.dimensions, lead.shape, lead.outer, lead.origin, lead.spacing,
                                    lead.axis_names, lead.nodal);
-  field.dtype = lead.dtype == Dtype::kFloat64 ? Dtype::kFloat64 : Dtype::kFloat32;
+  field.dtype = Dtype::kFloat64;  // A result may need more range or digits than its operands have.
   for (const FittedOperand& operand : fitted.operands) {
     if (!operand.is_full) continue;
-    if (scalar_of(operand.field->dtype) != Dtype::kFloat32) field.dtype = Dtype::kFloat64;
     for (size_t axis = 3 - lead.dimensions; axis < 3; ++axis)
       field.periodic[axis] |= operand.field->periodic[axis];
   }

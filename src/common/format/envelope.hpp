@@ -40,6 +40,8 @@ enum class FileKind : uint8_t {
   kDeed = 42,
   kVerdict = 43,
   kDigestsOfDeleted = 44,
+  kSummaryIndex = 45,
+  kSummary = 46,
   kLateDate = 50,
   kLoneClock = 51,
   kPointer = 60,

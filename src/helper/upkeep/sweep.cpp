@@ -1,7 +1,5 @@
 #include "helper/upkeep/sweep.hpp"
 
-#include <cfloat>
-
 #include "common/analysis/analysis.hpp"
 #include "common/format/axes.hpp"
 #include "common/format/layout.hpp"
@@ -14,25 +12,12 @@ namespace tp::upkeep {
 namespace {
 
 constexpr uint64_t kPackBytes = uint64_t{8} << 20;
-constexpr double kRoundingToSingle = 0x1p-23;  // Twice the most, which leaves room for these sums' own.
 
-// The rounding to float32 counts towards the bound. Where it alone is larger, it is the bound.
-std::pair<CodecSettings, double> coding_and_bound(const FieldSpec& field, ByteSpan cells) {
-  CodecSettings coding{.dtype = field.dtype, .mode = field.codec};
-  if (field.bound == BoundKind::kLossless) return {coding, 0};
-  double bound = field.error;
-  double rounding = field.dtype == Dtype::kFloat32 ? kRoundingToSingle : 0;
-  if (field.bound == BoundKind::kPointwise) {
-    coding.pointwise = bound > 3 * rounding;
-    coding.error = coding.pointwise ? bound - 2 * rounding : 0;
-    return {coding, std::max(bound, rounding)};
-  }
+// A tile's range is no wider than the step's, so a share of it keeps a range-relative bound.
+CodecSettings coding_of(const FieldSpec& field, ByteSpan cells) {
+  if (field.bound != BoundKind::kRangeRelative) return codec_settings(field, 0);
   const ValueRange range = value_range(field.dtype, cells, std::nullopt).value_or(ValueRange());
-  rounding *= std::max({-range.min, range.max, double{FLT_MIN}});
-  if (field.bound == BoundKind::kRangeRelative)
-    bound = codec_settings(field, std::max(0.0, range.max - range.min - rounding)).error;
-  coding.error = std::max(0.0, bound - rounding);
-  return {coding, std::max(bound, rounding)};
+  return codec_settings(field, range.max - range.min);
 }
 
 class SweepWork {
@@ -115,10 +100,9 @@ class SweepWork {
     operands.reserve(output.fitted.operands.size());
     for (const FittedOperand& operand : output.fitted.operands)
       operands.push_back(feeds_.at(operand.field->name).cells(operand.component));
-    values_.resize(std::max(values_.size(), tile.cells() + expression::kOverrun));
-    const std::span cells =
-        std::as_writable_bytes(std::span(values_)).first(tile.cells() * size_of(field.dtype));
-    output.evaluator.run({tile, space_.halo}, operands, field.dtype == Dtype::kFloat32, cells.data());
+    values_.resize(std::max(values_.size(), tile.cells()));
+    output.evaluator.run({tile, space_.halo}, operands, values_.data());
+    const ByteSpan cells = std::as_bytes(std::span(values_).first(tile.cells()));
     FieldResult& made = result_.derived[output.derivation];
     if (field.unstored && !wants_analysis(field)) {
       for (const Chunk& chunk : chunks_of(tile, field.dtype))
@@ -131,8 +115,8 @@ class SweepWork {
       pack.size = total_size(pack.bytes);
       result_.files.emplace_back();
     }
-    const auto [coding, bound] = coding_and_bound(field, cells);
-    made.error = std::max(made.error, bound);
+    const CodecSettings coding = coding_of(field, cells);
+    made.error = std::max(made.error, coding.error);
     StoredBlock& block =
         made.blocks.emplace_back(StoredBlock{.box = tile, .file = pack.file, .offset = pack.size});
     for (const Chunk& chunk : chunks_of(tile, field.dtype)) {
@@ -180,7 +164,6 @@ Result<WindowResult> compute_sweep(Store& store, const Source& source, const Win
 }
 
 FieldSpec with_kept_bound(FieldSpec field, double error) {
-  field.narrowed = field.bound == BoundKind::kLossless && field.dtype == Dtype::kFloat32;
   if (field.bound == BoundKind::kRangeRelative) field.bound = BoundKind::kAbsolute;
   field.error = error;
   if (error == 0) field.bound = BoundKind::kLossless;
