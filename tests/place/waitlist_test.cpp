@@ -77,6 +77,24 @@ TEST_F(WaitingRecords, OnlyLargeOnesThatWaitForTheLinkAreAskedToShrinkAndOnlyOnc
   EXPECT_THAT(asked_to_shrink, ElementsAre(1, 3));
 }
 
+TEST_F(WaitingRecords, RanksThatShareACoreAreAskedToShrinkOnlyInALongerBacklog) {
+  waitlist.note_ranks_for_a_core(3 * kPieceBytes / placer.window());
+  for (const Slot slot : {0, 1, 2, 3}) add_record(slot, kPieceBytes);
+  EXPECT_THAT(asked_to_shrink, ElementsAre());
+  add_record(4, kPieceBytes);
+  EXPECT_THAT(asked_to_shrink, testing::UnorderedElementsAre(1, 2, 3, 4));
+}
+
+TEST(Pace, OutlastsThePauseBetweenBurstsButNotALinkThatHasBecomeSlow) {
+  Pace pace;
+  Instant now = Instant() + 1h;
+  pace.note(now, 10, true);
+  pace.note(now += 30ms, 5000, false);
+  EXPECT_EQ(pace.note(now += 1min, 10, true), 5000);
+  EXPECT_EQ(pace.note(now += 90ms, 20, true), 5000);
+  EXPECT_EQ(pace.note(now += 110ms, 20, true), 20);
+}
+
 TEST_F(WaitingRecords, ASmallerOneReplacesOneThatIsReadyAndALargerOneDoesNot) {
   for (const Slot slot : {0, 1}) add_record(slot, kPieceBytes);
   for (const size_t size : {500, 600}) waitlist.supply(blocks[1], Buffer(std::string(size, 'x')));

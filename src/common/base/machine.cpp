@@ -4,7 +4,9 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
+#include <utility>
 
 namespace tp {
 
@@ -13,13 +15,19 @@ unsigned usable_cores() {
   return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-// The count is of one instant, so it may pass the cores by as many again.
-bool has_cpu_to_spare() {
-  static const int64_t cores = ::sysconf(_SC_NPROCESSORS_ONLN);
-  std::string average;
-  int64_t runnable = 0;
-  std::ifstream("/proc/loadavg") >> average >> average >> average >> runnable;
-  return runnable <= 2 * cores;
+std::chrono::nanoseconds recent_wait_for_a_core() {
+  struct Tally {
+    int64_t ran_ns = 0;
+    int64_t waited_ns = 0;
+    int64_t runs = 0;
+  };
+  thread_local Tally last;
+  Tally tally;
+  if (!(std::ifstream("/proc/thread-self/schedstat") >> tally.ran_ns >> tally.waited_ns >> tally.runs))
+    return {};
+  const Tally before = std::exchange(last, tally);
+  return std::chrono::nanoseconds((tally.waited_ns - before.waited_ns) /
+                                  std::max<int64_t>(tally.runs - before.runs, 1));
 }
 
 uint64_t physical_memory_bytes() { return ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE); }

@@ -11,12 +11,14 @@ namespace tp::net {
 namespace {
 
 constexpr Duration kSpareCorePoll = 200ms;
+constexpr Duration kLongestWaitForACore = 10ms;  // A few of the kernel's time slices.
 
 // Null if each of the process's cores has spare work already. Hundreds of connections may share one, and as
-// many threads would together outweigh those that are waited for, whatever their priority.
+// many threads would together outweigh those that are waited for, whatever their priority. So would those of
+// many processes, which shows in how long the loop's own thread waits.
 std::shared_ptr<void> take_spare_core() {
   static std::atomic<unsigned> taken = 0;
-  const bool is_free = taken++ < usable_cores() && has_cpu_to_spare();
+  const bool is_free = taken++ < usable_cores() && recent_wait_for_a_core() <= kLongestWaitForACore;
   const std::shared_ptr<void> core(&taken, [](void* /*count*/) { --taken; });
   return is_free ? core : nullptr;
 }

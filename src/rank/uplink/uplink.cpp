@@ -73,6 +73,7 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
       if (last_steps_.at(run).ranks() == 0) last_steps_.erase(run);
     }
     ranks_.erase(link);
+    waitlist_.note_ranks_for_a_core(ranks_.size() / cores());
     room_.ring();
   });
   scope_.spawn(beat());
@@ -363,7 +364,9 @@ void Uplink::send_beat(LinkId link, const Rank& rank) {
 
 // Ranks must know before a burst how seldom they will hear. In steps that double, telling all costs little.
 void Uplink::note_crowd(LinkId newcomer) {
-  const bool had_cores = !std::exchange(lacks_cores_, ranks_.size() > kTurnsForACore * cores());
+  const size_t shared_cores = cores();
+  waitlist_.note_ranks_for_a_core(ranks_.size() / shared_cores);
+  const bool had_cores = !std::exchange(lacks_cores_, ranks_.size() > kTurnsForACore * shared_cores);
   if (ranks_.size() > beats_every_ * kRanksOfABeat || (had_cores && lacks_cores_)) {
     beats_every_ = std::bit_ceil((ranks_.size() + kRanksOfABeat - 1) / kRanksOfABeat);
     for (const auto& [link, rank] : ranks_) send_beat(link, rank);

@@ -209,11 +209,12 @@ Instant Waitlist::next_pump() const {
   return next;
 }
 
-// A backlog that fits the window has left before a rank could do much about it.
+// The work is lost if a record leaves first. A rank with a core of its own needs about the time in which the
+// link carries one window.
 void Waitlist::ask_to_shrink() {
   uint64_t backlog = placer_.waiting_bytes();
   for (const auto& [id, run] : runs_) backlog += run.bytes;
-  if (backlog <= placer_.window()) return;
+  if (backlog <= ranks_for_a_core_ * pace_.note(loop_.now(), placer_.window(), backlog > 0)) return;
   for (auto& [id, run] : runs_) {
     if (run.may_shrink.empty() || placer_.wants(id)) continue;
     for (const Block* block : std::exchange(run.may_shrink, {})) block->shrink(false);

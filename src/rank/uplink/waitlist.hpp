@@ -9,6 +9,7 @@
 
 #include "common/async/inbox.hpp"
 #include "common/place/stripe.hpp"
+#include "rank/uplink/pace.hpp"
 
 namespace tp {
 
@@ -55,6 +56,8 @@ class Waitlist {
   [[nodiscard]] Instant next_pump() const;
   // Nothing is sent before the first.
   void note_view() { has_view_ = true; }
+  // Ranks that share a core shrink their records that many times more slowly.
+  void note_ranks_for_a_core(size_t ranks) { ranks_for_a_core_ = std::max<size_t>(ranks, 1); }
 
   // True while ranks owe it so much that it asks only those that have just shown life.
   [[nodiscard]] bool is_wary() const { return is_wary_; }
@@ -117,6 +120,8 @@ class Waitlist {
   uint64_t least_striped_bytes_;
   bool has_view_ = false;
   uint64_t turns_ = 0;
+  Pace pace_;
+  size_t ranks_for_a_core_ = 1;
   bool is_wary_ = false;
 };
 
