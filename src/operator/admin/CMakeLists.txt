@@ -1,1 +1,1 @@
-tidepool_module(admin tp_setup nlohmann_json::nlohmann_json)
+tidepool_module(admin tp_setup tp_node nlohmann_json::nlohmann_json)
