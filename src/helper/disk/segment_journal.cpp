@@ -77,7 +77,7 @@ class SegmentJournal final : public Journal {
     examine(&SegmentFolder::verify, entry, std::move(done));
   }
   void try_writing(const std::function<void(Result<>)>& done) override {
-    syncers_.add([this, done] {
+    crew_.add([this, done] {
       courier_.deliver(std::bind_front(done, folder_.try_writing(trial_salt_, segment_bytes_)));
     });
   }
@@ -100,16 +100,21 @@ class SegmentJournal final : public Journal {
   static constexpr size_t kForNextStart = 0;
   static constexpr size_t kAtWork = 1;
   [[nodiscard]] bool make_reserves() const;
-  // With the mutex held.
-  void wake_writer();
-  // On the writer's thread.
-  void write_next_group();
+  // With the mutex held. True if there is something to write and no writer. The caller must then see to it.
+  [[nodiscard]] bool appoint_writer();
+  void add_writer();
+  // Waking a thread costs more than writing a vote, so a thread syncs what it has written, and writes what
+  // has come during its sync. Another takes over only what could not wait for that.
+  void write_and_sync();
+  void look_at_space();
+  // As the writer. It gives the round that it is to sync, if no other is being synced.
+  std::shared_ptr<Round> write_next_group();
   std::vector<Append> take_group();
   SystemResult<> write(std::vector<Append>& group);
   SystemResult<> make_room(uint64_t size);
-  void start_syncs();
-  // On a syncer's.
-  void end_sync(Round& round, const SystemResult<>& outcome);
+  // These two are true if their thread has ended the round, and is now the writer.
+  [[nodiscard]] bool sync(const std::shared_ptr<Round>& round);
+  [[nodiscard]] bool end_sync(Round& round, const SystemResult<>& outcome);
 
   Loop& loop_;
   Courier courier_;
@@ -124,17 +129,18 @@ class SegmentJournal final : public Journal {
   bool opened_ = false;
   Instant next_look_at_space_;
   std::atomic<bool> looking_at_space_ = false;
+  std::atomic<bool> writer_has_looked_ = false;  // Since the last look was due.
   std::atomic<uint64_t> room_ = 0;
   std::atomic<bool> is_on_reserve_ = false;
 
   std::mutex mutex_;
   std::deque<Append> waiting_;
   std::atomic<uint64_t> waiting_bytes_ = 0;
-  bool writer_due_ = false;
+  bool has_writer_ = false;
   bool syncing_ = false;
   bool unsynced_ = false;  // The next round has appends.
 
-  // Only the writer's thread uses these.
+  // Only the writer uses these.
   DirectBuffer stage_ = SegmentWriter::stage_for(segment_bytes_);
   std::shared_ptr<OpenSegment> segment_;
   std::shared_ptr<Round> round_ = std::make_shared<Round>();
@@ -144,13 +150,11 @@ class SegmentJournal final : public Journal {
   bool has_written_ = false;
   bool has_found_no_room_ = false;
 
-  Crew syncers_{"tp-journal-sync", 8, Crew::Started()};
-  Crew writer_thread_{"tp-journal", 1, Crew::Started()};
+  Crew crew_{"tp-journal", 9, Crew::Started()};
 };
 
 SegmentJournal::~SegmentJournal() {
-  writer_thread_.stop();
-  syncers_.stop();
+  crew_.stop();
   readers_.stop();
   if (!opened_) return;
   // So that the next start does not find released entries in them.
@@ -198,15 +202,21 @@ bool SegmentJournal::make_reserves() const {
 }
 
 uint64_t SegmentJournal::room_on_disk() {
-  if (loop_.now() >= next_look_at_space_ && !looking_at_space_.exchange(true)) {
-    next_look_at_space_ = loop_.now() + kLookAtSpaceInterval;
-    readers_.add([this] {
-      room_ = folder_.room();
-      catalog_.keep_spares(room_ > 0);
-      looking_at_space_ = false;
-    });
-  }
+  if (loop_.now() < next_look_at_space_) return room_;
+  // The writer's look may be as old as the last one that was due.
+  const bool is_recent = loop_.now() < next_look_at_space_ + kLookAtSpaceInterval;
+  next_look_at_space_ = loop_.now() + kLookAtSpaceInterval;
+  if ((writer_has_looked_.exchange(false) && is_recent) || looking_at_space_.exchange(true)) return room_;
+  readers_.add([this] {
+    look_at_space();
+    looking_at_space_ = false;
+  });
   return room_;
+}
+
+void SegmentJournal::look_at_space() {
+  room_ = folder_.room();
+  catalog_.keep_spares(room_ > 0);
 }
 
 void SegmentJournal::append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) {
@@ -217,15 +227,34 @@ void SegmentJournal::append_all(std::vector<Buffers> entries, std::function<void
       done(fail(Code::kInvalid, "an append to a journal may have at most {} bytes", kMaxEntryBytes));
     });
   }
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   waiting_.push_back({std::move(entries), size, std::move(done)});
   waiting_bytes_ += size;
-  wake_writer();
+  if (!appoint_writer()) return;
+  lock.unlock();
+  add_writer();
 }
 
-void SegmentJournal::wake_writer() {
+bool SegmentJournal::appoint_writer() {
   const bool has_work = syncing_ ? waiting_bytes_ >= kWorthAWriteBytes : unsynced_ || !waiting_.empty();
-  if (has_work && !std::exchange(writer_due_, true)) writer_thread_.add([this] { write_next_group(); });
+  return has_work && !std::exchange(has_writer_, true);
+}
+
+void SegmentJournal::add_writer() {
+  crew_.add([this] { write_and_sync(); });
+}
+
+void SegmentJournal::write_and_sync() {
+  for (bool is_writer = true; is_writer;) {
+    const std::shared_ptr<Round> round = write_next_group();
+    std::unique_lock lock(mutex_);
+    has_writer_ = false;
+    is_writer = appoint_writer();
+    lock.unlock();
+    if (!round) continue;
+    if (is_writer) add_writer();
+    is_writer = sync(round);
+  }
 }
 
 void SegmentJournal::read(EntryId entry, std::function<void(Result<Buffer>)> done) {
@@ -246,7 +275,7 @@ void SegmentJournal::examine(Result<> (SegmentFolder::*how)(const Place&) const,
   });
 }
 
-void SegmentJournal::write_next_group() {
+std::shared_ptr<Round> SegmentJournal::write_next_group() {
   std::vector<Append> group = take_group();
   if (const SystemResult<> written = write(group); !written) {
     round_->error = folder_.failure("write", segment_->salt, written.error()).value();
@@ -265,13 +294,13 @@ void SegmentJournal::write_next_group() {
   // Before the appends are answered, or a fast sender could use up what is kept free between two looks.
   if (bytes_since_look_ >= kLookAtSpaceBytes) {
     bytes_since_look_ = 0;
-    room_ = folder_.room();
+    look_at_space();
+    writer_has_looked_ = true;
   }
   const std::lock_guard lock(mutex_);
-  if (!syncing_ && !round_->appends.empty()) start_syncs();
-  unsynced_ = !round_->appends.empty();
-  writer_due_ = false;
-  wake_writer();
+  unsynced_ = syncing_ && !round_->appends.empty();
+  if (round_->appends.empty() || std::exchange(syncing_, true)) return nullptr;
+  return std::exchange(round_, std::make_shared<Round>());
 }
 
 std::vector<Append> SegmentJournal::take_group() {
@@ -322,9 +351,7 @@ SystemResult<> SegmentJournal::make_room(uint64_t size) {
       });
 }
 
-void SegmentJournal::start_syncs() {
-  syncing_ = true;
-  const std::shared_ptr<Round> round = std::exchange(round_, std::make_shared<Round>());
+bool SegmentJournal::sync(const std::shared_ptr<Round>& round) {
   std::vector<std::function<SystemResult<>()>> syncs;
   for (const std::shared_ptr<OpenSegment>& segment : round->segments) {
     syncs.emplace_back([&open = *segment] {
@@ -334,15 +361,20 @@ void SegmentJournal::start_syncs() {
   if (round->has_new_file) syncs.emplace_back([this] { return sync_folder(folder_.descriptor()); });
   if (syncs.empty()) syncs.emplace_back([] { return SystemResult<>(); });
   round->syncs_left = syncs.size();
-  for (auto& sync : syncs) syncers_.add([this, round, sync = std::move(sync)] { end_sync(*round, sync()); });
+  for (; syncs.size() > 1; syncs.pop_back()) {
+    crew_.add([this, round, other = std::move(syncs.back())] {
+      if (end_sync(*round, other())) write_and_sync();
+    });
+  }
+  return end_sync(*round, syncs.front()());
 }
 
-void SegmentJournal::end_sync(Round& round, const SystemResult<>& outcome) {
+bool SegmentJournal::end_sync(Round& round, const SystemResult<>& outcome) {
   {
     const std::lock_guard lock(round.mutex);
     if (!outcome && !round.error)
       round.error = folder_.failure("sync", round.segments.front()->salt, outcome.error()).value();
-    if (--round.syncs_left > 0) return;
+    if (--round.syncs_left > 0) return false;
   }
   for (const std::shared_ptr<OpenSegment>& segment : std::exchange(round.segments, {})) {
     if (!round.error) continue;
@@ -363,7 +395,7 @@ void SegmentJournal::end_sync(Round& round, const SystemResult<>& outcome) {
   }
   const std::lock_guard lock(mutex_);
   syncing_ = false;
-  wake_writer();
+  return appoint_writer();
 }
 
 }  // namespace

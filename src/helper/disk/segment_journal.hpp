@@ -1,4 +1,4 @@
-// The real Journal: a folder of segment files, written by one thread while others sync what it wrote before.
+// The real Journal: a folder of segment files, written by one thread at a time, also during a sync.
 #pragma once
 
 #include <filesystem>
