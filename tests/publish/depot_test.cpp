@@ -199,6 +199,14 @@ TEST_F(Holding, AFillingStepYieldsToIntakeAndIsWrittenAsSoonAsThatEnds) {
   EXPECT_THAT(packs(), ElementsAre(4));
 }
 
+TEST_F(Holding, APackIsWrittenDuringABurstOnceTheRateWithoutWritesIsKnown) {
+  first.received_bytes = [&] { return first.node.loop.now().time_since_epoch().count(); };
+  first.intake_is_busy = true;
+  stage(0, 4);
+  flush(Need::kFilling);
+  EXPECT_THAT(packs(), ElementsAre(4));
+}
+
 TEST_F(Holding, IntakeWithTimeToSpareHoldsNoPack) {
   stage(0, 4);
   first.intake_is_busy = true;

@@ -18,9 +18,11 @@ struct Holder : FakeNode {
          const std::string& domain = "", const Holder* earlier_life = nullptr)
       : FakeNode(world, number, domain, earlier_life),
         depot(node, journal, users, disk_bytes, 80 * kMiB,
-              {std::bind_front(&Copier::copy_elsewhere, &copier),
-               [this] { return intake_is_busy ? load : IntakeLoad::kIdle; }}) {}
+              {std::bind_front(&Copier::copy_elsewhere, &copier), [this] {
+                 return IntakeState{intake_is_busy ? load : IntakeLoad::kIdle, received_bytes()};
+               }}) {}
 
+  std::function<uint64_t()> received_bytes = [] { return 0; };
   bool intake_is_busy = false;
   IntakeLoad load = IntakeLoad::kPressed;  // While it is.
   Allowances allowances;

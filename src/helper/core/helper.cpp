@@ -32,11 +32,7 @@ class Helper::Parts {
         proposer_(node_),
         copier_(node_),
         depot_(node_, env.records, users(), config.staging_bytes, config.cache_bytes,
-               {std::bind_front(&Copier::copy_elsewhere, &copier_),
-                [this] {
-                  if (intake_.credit().is_pressed()) return IntakeLoad::kPressed;
-                  return intake_.credit().is_busy() ? IntakeLoad::kLight : IntakeLoad::kIdle;
-                }}),
+               {std::bind_front(&Copier::copy_elsewhere, &copier_), [this] { return intake_.state(); }}),
         analyst_(node_, std::move(config.analysis)),
         assembler_(node_, analyst_, config.least_early_flush),
         keeper_(node_, members_,

@@ -23,12 +23,17 @@ using CopyElsewhere =
 enum class IntakeLoad : uint8_t {
   kIdle,
   kLight,    // Blocks are streaming in right now.
-  kPressed,  // And they would have to wait for whatever else used the link or the disk.
+  kPressed,  // And they may have to wait for whatever else uses the link or the disk.
+};
+
+struct IntakeState {
+  IntakeLoad load = IntakeLoad::kIdle;
+  uint64_t received_bytes = 0;  // Since the helper started.
 };
 
 struct DepotHooks {
   CopyElsewhere copy_elsewhere;
-  std::function<IntakeLoad()> intake_load;
+  std::function<IntakeState()> intake_load;
 };
 
 }  // namespace tp

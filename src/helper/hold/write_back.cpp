@@ -42,12 +42,12 @@ Result<std::set<RecordVersion>> find_repeats(Store& store, const StepName& step,
 }  // namespace
 
 WriteBack::WriteBack(Node& node, Journal& journal, Holdings& holdings, Stripes& stripes,
-                     LateFiles& late_files, UserMeter& users, std::function<IntakeLoad()> intake_load)
+                     LateFiles& late_files, UserMeter& users, std::function<IntakeState()> intake)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
       late_files_(late_files),
-      intake_load_(std::move(intake_load)),
+      intake_(std::move(intake)),
       room_(node, holdings, shards_, users, [this] { return puts_ > 0; }),
       kept_(node, journal, holdings, shards_, std::bind_front(&WriteBack::take_now, this)),
       work_(node.loop),
@@ -76,6 +76,25 @@ void WriteBack::take(const StepName& step, std::span<const HeldRef> records, Dur
   if (due < pending.due) work_.notify();
   pending.due = std::min(pending.due, due);
   requeue(step, pending);
+  if (!is_measuring_ && intake_is_pressed()) scope_.spawn(measure_cost());
+}
+
+Task<> WriteBack::measure_cost() {
+  is_measuring_ = true;
+  while (intake_is_pressed()) {
+    const Instant began = node_.loop.now();
+    const uint64_t received = intake_().received_bytes;
+    const uint64_t ended = puts_ended_;
+    co_await sleep(node_.loop, WriteCost::kSampleTime);
+    if (!intake_is_pressed()) break;
+    const auto bytes = static_cast<double>(intake_().received_bytes - received);
+    cost_.note(bytes / to_seconds(node_.loop.now() - began), puts_ > 0 || puts_ended_ != ended);
+  }
+  is_measuring_ = false;
+}
+
+bool WriteBack::yields() const {
+  return !holdings_.crowded() && !node_.draining() && intake_is_pressed() && !cost_.allows_writes();
 }
 
 void WriteBack::take_now(const StepName& step, std::span<const HeldRef> records) {
@@ -121,9 +140,9 @@ void WriteBack::requeue(const StepName& step, Pending& pending) {
   const Instant due = pending.resting || pending.due == Instant::max()
                           ? Instant::max()
                           : pending.due + (pending.awaited && pending.behind ? kHeadStart / 2 : 0s);
-  const bool yields = !pending.urgent && !pending.queue.empty();
+  const bool may_yield = !pending.urgent && !pending.queue.empty();
   schedule_.set(step, node_.directory.owner_of(step.run),
-                {due, yields ? std::max(due, pending.queue.front()->since + kLongestYield) : due,
+                {due, may_yield ? std::max(due, pending.queue.front()->since + kLongestYield) : due,
                  pending.awaited && !pending.behind, pending.bytes <= kSmallPackBytes});
   const auto next = pending_.upper_bound(step);
   if (next == pending_.end() || next->first.run != step.run) return;
@@ -141,8 +160,7 @@ Duration WriteBack::wait_of(const StepName& step, const Pending& pending) const 
 Task<> WriteBack::run_writer(Takes takes) {
   for (;;) {
     const bool crowded = holdings_.crowded();
-    const bool yielding =
-        !pending_.empty() && !crowded && !node_.draining() && intake_load_() == IntakeLoad::kPressed;
+    const bool yielding = !pending_.empty() && yields();
     const std::optional<PackQueue::DueStep> earliest =
         schedule_.next({takes, yielding, crowded}, node_.loop.now());
     if (const Instant due = earliest ? earliest->first : Instant::max();
@@ -380,6 +398,7 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
     if (!tidied) late_files_.look_later(step);
   }
   --puts_;
+  ++puts_ended_;
   if (!written && written.error().code == Code::kCorrupt) {
     for (const HeldRef& held : pack.held) holdings_.uncache(*held);  // The next try reads them from the disk.
   }

@@ -1,5 +1,5 @@
 // Moves held records to the store in packs. It waits for a large pack until a ledger member asks for the
-// step, and leaves the link to intake while it can.
+// step, and leaves the link to intake if writing would slow that.
 #pragma once
 
 #include <deque>
@@ -13,6 +13,7 @@
 #include "helper/hold/pack_rules.hpp"
 #include "helper/hold/pack_writer.hpp"
 #include "helper/hold/store_room.hpp"
+#include "helper/hold/write_cost.hpp"
 #include "helper/hold/written_packs.hpp"
 
 namespace tp {
@@ -20,7 +21,7 @@ namespace tp {
 class WriteBack {
  public:
   WriteBack(Node& node, Journal& journal, Holdings& holdings, Stripes& stripes, LateFiles& late_files,
-            UserMeter& users, std::function<IntakeLoad()> intake_load);
+            UserMeter& users, std::function<IntakeState()> intake);
 
   // Makes this helper the packer of those that are synced. They wait for more for at most `longest`.
   void take(const StepName& step, std::span<const HeldRef> records, Duration longest = kLongestWait);
@@ -38,8 +39,8 @@ class WriteBack {
   void drain();
   // Whether records could wait long for the store: it fails, hangs or has no room for them.
   [[nodiscard]] bool is_stuck() const;
-  [[nodiscard]] bool intake_is_busy() const { return intake_load_() != IntakeLoad::kIdle; }
-  [[nodiscard]] bool intake_is_pressed() const { return intake_load_() == IntakeLoad::kPressed; }
+  [[nodiscard]] bool intake_is_busy() const { return intake_().load != IntakeLoad::kIdle; }
+  [[nodiscard]] bool intake_is_pressed() const { return intake_().load == IntakeLoad::kPressed; }
   [[nodiscard]] bool store_failing() const {
     return (store_error_ && holdings_.held_bytes() > 0) || store_full();
   }
@@ -71,6 +72,8 @@ class WriteBack {
   void enqueue(Pending& pending, const HeldRef& held);
   void requeue(const StepName& step, Pending& pending);
   [[nodiscard]] Duration wait_of(const StepName& step, const Pending& pending) const;
+  Task<> measure_cost();
+  [[nodiscard]] bool yields() const;
   Task<> run_writer(Takes takes);
   std::vector<HeldRef> next_pack(const StepName& step, Pending& pending);
   Task<> see_to(StepName step, Pending& pending);
@@ -92,7 +95,9 @@ class WriteBack {
   Holdings& holdings_;
   Stripes& stripes_;
   LateFiles& late_files_;
-  std::function<IntakeLoad()> intake_load_;
+  std::function<IntakeState()> intake_;
+  WriteCost cost_;
+  bool is_measuring_ = false;
   ShardWatch shards_{node_};
   StoreRoom room_;
   KeptCopies kept_;
@@ -107,6 +112,7 @@ class WriteBack {
   std::optional<Error> store_error_;    // Of the last write.
   int writes_ = 0;                      // In progress.
   int puts_ = 0;                        // Those of them that have got as far as the store.
+  uint64_t puts_ended_ = 0;
   uint64_t failures_ = 0;
   Instant last_move_;                     // When a write last ended, or began with none in progress.
   uint64_t bytes_in_packs_ = 0;           // That are being written.

@@ -45,6 +45,11 @@ Result<std::shared_ptr<const Declaration>> Intake::screen(const OfferPiece& offe
   return declaration;
 }
 
+IntakeState Intake::state() const {
+  if (credit_.is_pressed()) return {IntakeLoad::kPressed, received_bytes_};
+  return {credit_.is_busy() ? IntakeLoad::kLight : IntakeLoad::kIdle, received_bytes_};
+}
+
 std::map<std::string, uint64_t> Intake::held_by_user() const {
   std::map<std::string, uint64_t> held = offered_bytes_;
   for (const auto& [run, bytes] : depot_.holdings().held_by_run())
@@ -202,6 +207,7 @@ void Intake::on_part(const PiecePart& part, const Caller& caller, const Buffer& 
 void Intake::add_bytes(uint64_t id, Incoming& piece, Buffer bytes) {
   piece.heard = node_.loop.now();
   arriving_bytes_ += bytes.size();
+  received_bytes_ += bytes.size();
   const auto added = outcome_of_job<Result<>>([&] {
     piece.arrival.add(std::move(bytes));
     return Result<>();

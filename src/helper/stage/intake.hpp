@@ -21,6 +21,7 @@ class Intake {
   void close();
   [[nodiscard]] bool has_pieces() const { return !pieces_.empty(); }
   [[nodiscard]] const Credit& credit() const { return credit_; }
+  [[nodiscard]] IntakeState state() const;
   // What this helper has of each user.
   [[nodiscard]] UserReportsByName report_on_users() const;
 
@@ -82,6 +83,7 @@ class Intake {
   std::map<uint64_t, Incoming> pieces_;
   std::map<std::pair<uint64_t, std::string>, uint64_t> ids_;  // By the sender's number and user.
   uint64_t arriving_bytes_ = 0;
+  uint64_t received_bytes_ = 0;
   std::map<std::string, uint64_t> offered_bytes_;  // Of pieces that have yet to arrive, by owner.
   Instant next_log_ = Instant::min();
   Bell first_piece_;
