@@ -37,6 +37,7 @@ class AskingHolders : public ::testing::Test {
     Loop& loop = helpers[number].node.loop;
     const Heartbeat heartbeat(loop, caller, kWritingHeartbeat);
     if (number == failing) co_return caller.refuse({Code::kUnavailable, "the store has failed"});
+    if (number == relieved) co_return caller.reply(Flush::Reply());
     co_await sleep(loop, pace.at(number));
     std::vector<Record> records;
     records.reserve(request.slots.size());
@@ -78,6 +79,7 @@ class AskingHolders : public ::testing::Test {
   size_t packers = kHelpers;
   bool second_holders_have_left = false;
   std::optional<size_t> failing;
+  std::optional<size_t> relieved;  // It has left its copies to other helpers.
   StepIndex next_step = 0;
   size_t collected = 0;
   size_t written = 0;
@@ -139,6 +141,16 @@ TEST_F(AskingHolders, TheHeirsOfAHolderAreFoundIfItsPartnerCannotWrite) {
   begin(1);
   wait(1s);
   EXPECT_EQ(collected, 1);
+}
+
+TEST_F(AskingHolders, TheHeirsOfAHolderThatStaysAreFoundIfItsPartnerCannotWrite) {
+  packers = 1;
+  failing = 0;
+  relieved = 1;
+  begin(1);
+  wait(1s);
+  EXPECT_EQ(collected, 1);
+  EXPECT_EQ(written, 1);
 }
 
 }  // namespace

@@ -229,18 +229,17 @@ std::vector<FlushOrder> Collector::orders_to_all(Round round) const {
   return orders;
 }
 
-// True if each missing block has a holder that keeps its lease and is only slow. Asking everyone would then
-// add to the load just when the pool or the store has too much. But a holder that has gone may have an heir.
+// True if all holders of the missing blocks keep their leases and are only slow. Asking everyone would then
+// add to the load just when the pool or the store has too much. But a holder that has gone may have left its
+// copy to a helper that no vote names, and so may one that has answered without it.
 bool Collector::explained_by(const std::vector<HelperId>& unheard) const {
   const std::set<HelperId> slow(unheard.begin(), unheard.end());
   const auto is_slow = [&](Incarnation incarnation) {
     const HelperEntry* helper = flusher_.holder(incarnation);
     return helper != nullptr && slow.contains(helper->identity.id);
   };
-  const auto has_gone = [&](Incarnation incarnation) { return flusher_.holder(incarnation) == nullptr; };
   return std::ranges::all_of(missing_, [&](const auto& item) {
-    return std::ranges::any_of(item.second->holders, is_slow) &&
-           std::ranges::none_of(item.second->holders, has_gone);
+    return !item.second->holders.empty() && std::ranges::all_of(item.second->holders, is_slow);
   });
 }
 
