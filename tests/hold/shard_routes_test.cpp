@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace tp {
 namespace {
 
@@ -53,10 +55,49 @@ TEST_F(Shards4, OnlyActiveShardsGetPacksAndEmptierOnesGetMore) {
   EXPECT_EQ(shares(), (std::map<ShardId, int>{{2, 250}, {3, 750}}));
 }
 
+TEST_F(Shards4, NoShardGetsAheadOfItsShareOverManyBursts) {
+  const auto counts = [this](int packs) {
+    std::mt19937_64 random(1);
+    std::map<ShardId, int> chosen;
+    for (; packs > 0; --packs) {
+      const ShardId shard = routes.choose(kPack, {}, now, random()).value();
+      routes.note_chosen(shard, kPack);
+      ++chosen[shard];
+    }
+    return chosen;
+  };
+  EXPECT_EQ(counts(400), (std::map<ShardId, int>{{0, 100}, {1, 100}, {2, 100}, {3, 100}}));
+  routes.note_probe(0, ShardProbe{.space = StoreSpace{1 << 30, 24 << 20}}, now);
+  routes.note_probe(1, ShardProbe{.space = StoreSpace{1 << 30, 74 << 20}}, now);
+  EXPECT_EQ(counts(400), (std::map<ShardId, int>{{0, 40}, {1, 120}, {2, 120}, {3, 120}}));
+}
+
+TEST_F(Shards4, AShardThatHasStoppedIsFoundByAProbeLongBeforeItsWriteIsLate) {
+  for (ShardId shard = 0; shard < 4; ++shard) write(shard, 10s);
+  routes.note_awaited(1);
+  EXPECT_EQ(std::ranges::count(routes.begin_probes(false, now), 1), 1);
+  EXPECT_FALSE(routes.has_stopped(1, now + 400ms));
+  for (const ShardId other : {0, 2, 3}) routes.note_probe(other, ShardProbe(), now);
+  EXPECT_TRUE(routes.has_stopped(1, now + 1s));
+  EXPECT_GT(routes.late_after(1, kPack, now), 10s);
+}
+
+TEST_F(Shards4, AShardThatIsAboutAsBusyAsTheOthersIsNeitherLateNorRested) {
+  routes.begin_probes(true, now);
+  now += 400ms;
+  for (const ShardId other : {kCatalog, 0U, 2U, 3U}) routes.note_probe(other, ShardProbe(), now);
+  now += 700ms;
+  EXPECT_FALSE(routes.has_stopped(1, now));
+  EXPECT_TRUE(routes.silent_shards(now).empty());
+  routes.note_probe(1, ShardProbe(), now);
+  EXPECT_TRUE(shares().contains(1));
+  EXPECT_GT(routes.late_after(1, kPack, now), 5s);
+}
+
 TEST_F(Shards4, ASlowShardDoesNotSetItsOwnStandard) {
-  const Duration allowed = routes.late_after(1, kPack);
+  const Duration allowed = routes.late_after(1, kPack, now);
   for (int i = 0; i < 20; ++i) write(1, 10s);
-  EXPECT_EQ(routes.late_after(1, kPack), allowed);
+  EXPECT_EQ(routes.late_after(1, kPack, now), allowed);
   EXPECT_FALSE(shares().contains(1));
 }
 

@@ -17,15 +17,24 @@ class Abandonment {
   };
   using Flag = std::atomic<Why>;
 
-  explicit Abandonment(const Flag& flag) { flag_of_thread = &flag; }
+  // If the writer `has_another_way`, a server that fails is not sent the file again.
+  explicit Abandonment(const Flag& flag, bool has_another_way = false) {
+    flag_of_thread = &flag;
+    thread_has_another_way = has_another_way;
+  }
   Abandonment(const Abandonment&) = delete;
   Abandonment& operator=(const Abandonment&) = delete;
-  ~Abandonment() { flag_of_thread = nullptr; }
+  ~Abandonment() {
+    flag_of_thread = nullptr;
+    thread_has_another_way = false;
+  }
 
   static Why why() { return flag_of_thread == nullptr ? Why::kNot : flag_of_thread->load(); }
   static bool has_come() { return why() != Why::kNot; }
+  static bool has_another_way() { return thread_has_another_way; }
 
  private:
+  static inline thread_local bool thread_has_another_way = false;
   static inline thread_local const Flag* flag_of_thread = nullptr;
 };
 

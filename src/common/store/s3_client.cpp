@@ -35,9 +35,11 @@ bool was_damaged_on_its_way(const S3Response& response) {
   return code == "BadDigest" || code == "XAmzContentChecksumMismatch";
 }
 
-// MinIO and Ceph answer 507 when their disks are full, and each has a code of its own for a quota.
+// MinIO and Ceph answer 507 when their disks are full, and each has a code of its own for a quota. MinIO
+// reports a disk that fills under a write as an internal error.
 bool has_no_space(const S3Response& response) {
-  return response.status == 507 || error_code_of(response).ends_with("QuotaExceeded");
+  return response.status == 507 || error_code_of(response).ends_with("QuotaExceeded") ||
+         (response.status == 500 && error_part(response, "Message").ends_with("no space left on device)"));
 }
 
 bool is_throttling(const S3Response& response) {
@@ -102,6 +104,7 @@ Result<S3Response> S3Client::send(const S3Request& request,
   for (size_t round = 1;; ++round) {
     std::set<size_t> tried;
     bool throttled = false;
+    bool raced = false;
     while (const std::optional<size_t> gateway = choose(tried)) {
       tried.insert(*gateway);
       Result<S3Response> response = exchange(*gateway, request);
@@ -119,6 +122,7 @@ Result<S3Response> S3Client::send(const S3Request& request,
                                              describe(*response, is_signed))}
                          : response.error();
       throttled |= response && is_throttling(*response);
+      raced |= response && lost_a_race(request, *response, is_signed);
       if (!response || is_passing_failure(*response)) {
         report(*gateway, false);
       } else {
@@ -132,6 +136,8 @@ Result<S3Response> S3Client::send(const S3Request& request,
       ++last_round;
       deadline = Clock::now() + kSilencesPerCall * location_.silence_limit;
     }
+    const bool is_upload = request.body != nullptr && !request.body->empty();
+    if (is_upload && Abandonment::has_another_way() && !raced) last_round = round;
     if (refusal || round == last_round || Clock::now() >= deadline) return fail(refusal.value_or(failure));
     back_off(round);
   }

@@ -31,6 +31,7 @@ struct Put {
   Way way = Way::kAsAnyFile;
   uint64_t leaves_free = 0;
   std::shared_ptr<Abandonment::Flag> given_up = std::make_shared<Abandonment::Flag>(Why::kNot);
+  bool has_another_way = false;
 };
 
 Result<PackWord> put_pack(Store& store, const OrderRef& order, const Put& put) {
@@ -46,7 +47,7 @@ Result<PackWord> put_pack(Store& store, const OrderRef& order, const Put& put) {
   };
   if (!is_intact()) return fail(intact.error());
   const ContentsCheck again(pack, is_intact);
-  const Abandonment abandonment(*put.given_up);
+  const Abandonment abandonment(*put.given_up, put.has_another_way);
   const Result<> written =
       put.way == Way::kShardAlone
           ? store.put_leaving(layout::step_file(step.run, step.step, put.name), pack, put.leaves_free)
@@ -146,8 +147,10 @@ Task<Result<PackWord>> PackWriter::race(RaceRef race) {
     }
     const size_t newest = race->attempts.size() - 1;
     const Instant began = race->attempts[newest].began;
-    const Duration allowed = routes.late_after(race->attempts[newest].shard, race->bytes);
-    const Instant next = std::max(began + allowed, node_.loop.now() + kHedgePoll);
+    const Duration unwatched =
+        routes.is_sharded() ? kShardPatience
+                            : routes.late_after(race->attempts[newest].shard, race->bytes, node_.loop.now());
+    const Instant next = std::max(began + unwatched, node_.loop.now() + kHedgePoll);
     std::optional<Answer<PackWord>> end = co_await race->ends.until(next);
     const Instant now = node_.loop.now();
     if (end) {
@@ -163,11 +166,14 @@ Task<Result<PackWord>> PackWriter::race(RaceRef race) {
       co_return std::move(end->result);
     }
     Race::Attempt& last = race->attempts[newest];
-    const Duration late_after = routes.late_after(last.shard, race->bytes);
-    if (last.is_open && now < began + late_after) continue;
-    if (last.is_open && !std::exchange(last.is_late, true)) routes.note_late(last.shard, now);
+    if (last.is_open) routes.note_awaited(last.shard);
     shards_.probe();
-    const double overdue = std::chrono::duration<double>(now - began) / late_after;
+    const double overdue =
+        routes.has_stopped(last.shard, now)
+            ? HedgeBudget::kHangsAt
+            : std::chrono::duration<double>(now - began) / routes.late_after(last.shard, race->bytes, now);
+    if (last.is_open && overdue < 1) continue;
+    if (last.is_open && !std::exchange(last.is_late, true)) routes.note_late(last.shard, now);
     if (race->order->room_is_short && !routes.is_sharded()) continue;
     if (race->open() == 0 || !budget_.allows(race->bytes, overdue)) continue;
     if (const std::optional<ShardId> shard = next_shard(*race)) {
@@ -187,6 +193,9 @@ void PackWriter::start(const RaceRef& race, ShardId shard) {
   if (!race->attempts.empty()) node_.count("pack_hedged");
   race->attempts.push_back({shard, std::move(put), node_.loop.now()});
   race->tried.insert(shard);
+  race->attempts.back().put.has_another_way =
+      routes.is_sharded() && routes.choose(race->bytes, race->tried, node_.loop.now(), 0).has_value();
+  routes.note_chosen(shard, race->bytes);
   routes.note_begun(shard, race->bytes);
   scope_.spawn(attempt(race, race->attempts.size() - 1));
 }
@@ -209,8 +218,9 @@ Task<> PackWriter::attempt(RaceRef race, size_t index) {
   shards_.routes().note_ended(own.shard, race->bytes, now - own.began, end, now);
   const bool may_have_landed = !word && word.error().code != Code::kNoSpace;
   if (shards_.routes().is_sharded()) {
-    if (word) scope_.spawn(look_after(step, own.shard));
-    if (may_have_landed) late_files_.look_later(step, own.shard);
+    // A loser's shard may be too slow for the assembler's tidying too.
+    if (word && why == Why::kNot) scope_.spawn(look_after(step, own.shard));
+    if (may_have_landed || (word && why != Why::kNot)) late_files_.look_later(step, own.shard);
   } else if (may_have_landed && why != Why::kNot) {
     late_files_.look_later(step);  // After any other write, it or the pack's next has looked at the step.
   }

@@ -13,12 +13,16 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr size_t kSamples = 32;
 constexpr double kPaceOfAStranger = 1.0 / (32 << 20);
-constexpr double kAsSoon = 1.5;  // Times the soonest. Such a difference is chance.
+constexpr double kAsSoon = 1.5;            // Times the soonest. Such a difference is chance.
+constexpr double kMostTurnsSkipped = 100;  // By a full shard, which may get room again.
 constexpr Duration kTablePeriod = 2s;
 constexpr Duration kSpacePeriod = 10s;
+// A probe waits in the same queues as packs do, so it shows how busy a store is before any write has ended.
+constexpr int kProbesInAWrite = 16;
+constexpr Duration kMostUsualProbe = 500ms;  // More is no queue, but a fault of several shards or of a mount.
+constexpr int kProbeIsLateAt = 3;            // Times the usual.
 
 constexpr double kTokensOfAPack = 0.03;  // So hedges that lose add at most that share of the bytes.
-constexpr double kHangsAt = 8;           // Times as long as a write may take.
 constexpr size_t kMostSurplusWrites = 16;
 constexpr uint64_t kMostSurplusBytes = uint64_t{128} << 20;
 
@@ -74,6 +78,10 @@ std::optional<ShardId> ShardRoutes::choose(uint64_t bytes, const std::set<ShardI
   };
   const double soonest = time_on(std::ranges::min(tier, {}, time_on));
   std::erase_if(tier, [&](const Known* shard) { return time_on(shard) > kAsSoon * soonest; });
+  // By lot alone, the excess of the unluckiest shard would grow with each burst.
+  const auto turn_of = [this](const Known* shard) { return turns_.of(shard->info.id); };
+  const uint64_t first_turn = turn_of(std::ranges::min(tier, {}, turn_of));
+  std::erase_if(tier, [&](const Known* shard) { return turn_of(shard) > first_turn; });
   uint64_t most_free = 1;
   for (const Known* shard : tier)
     most_free = std::max(most_free, shard->space ? shard->space->free_bytes : 0);
@@ -88,6 +96,18 @@ std::optional<ShardId> ShardRoutes::choose(uint64_t bytes, const std::set<ShardI
   return std::nullopt;
 }
 
+void ShardRoutes::note_chosen(ShardId shard, uint64_t bytes) {
+  const std::optional<StoreSpace>& own = shards_.at(shard).space;
+  uint64_t most_free = 0;
+  for (const Known& known : shards_ | std::views::values)
+    most_free = std::max(most_free, known.space ? known.space->free_bytes : 0);
+  const double fuller =
+      own ? static_cast<double>(most_free + kPieceBytes) / static_cast<double>(own->free_bytes + kPieceBytes)
+          : 1;
+  const double cost = static_cast<double>(bytes + 1) * std::min(fuller, kMostTurnsSkipped);
+  turns_.charge(shard, static_cast<uint64_t>(cost), turns_.of(shard));
+}
+
 // The upper quartile, since the writes of one burst differ widely.
 std::optional<double> ShardRoutes::usual_pace(std::optional<ShardId> besides) const {
   std::vector<double> paces;
@@ -100,12 +120,41 @@ std::optional<double> ShardRoutes::usual_pace(std::optional<ShardId> besides) co
   return *quartile;
 }
 
-Duration ShardRoutes::late_after(ShardId shard, uint64_t bytes) const {
+// The median of those that have lately been probed. Probes that are still awaited count, so that no shard
+// stands out if this helper's own link is what is slow.
+Duration ShardRoutes::usual_probe(std::optional<ShardId> besides, Instant now) const {
+  std::vector<Duration> times;
+  for (const auto& [id, shard] : shards_) {
+    const Probes& probes = shard.probes;
+    const bool is_recent = probes.ended && now < *probes.ended + kLongestRest && !probes.has_failed;
+    if (id == besides || (!is_recent && (!probes.asked || shard.is_in_doubt))) continue;
+    times.push_back(std::max(is_recent ? probes.took : 0s, now - probes.asked.value_or(now)));
+  }
+  if (times.empty()) return 0s;
+  const auto median = times.begin() + (std::ssize(times) - 1) / 2;
+  std::ranges::nth_element(times, median);
+  return std::min(*median, kMostUsualProbe);
+}
+
+Duration ShardRoutes::patience_with(ShardId shard, Instant now) const {
+  return std::max(kShardPatience, shard == kCatalog ? 0s : kProbeIsLateAt * usual_probe(shard, now));
+}
+
+bool ShardRoutes::has_stopped(ShardId shard, Instant now) const {
+  const Probes& probes = shards_.at(shard).probes;
+  return probes.asked && now - *probes.asked >= 2 * patience_with(shard, now);
+}
+
+Duration ShardRoutes::hung_after(uint64_t bytes, Instant now) const {
+  return is_sharded() ? 2 * late_after(kCatalog, bytes, now) : 0s;
+}
+
+Duration ShardRoutes::late_after(ShardId shard, uint64_t bytes, Instant now) const {
   const std::optional<double> pace = usual_pace(is_sharded() ? std::optional(shard) : std::nullopt);
   if (!pace && !is_sharded()) return kHungWrite;  // Nothing shows that this store is ever quicker.
   const Seconds usual(pace.value_or(kPaceOfAStranger) * static_cast<double>(weight_of(bytes)));
-  return std::max(pace ? kMostLate : kIdleTime,
-                  late_in_an_overload(std::chrono::duration_cast<Duration>(usual)));
+  return std::max({pace ? kMostLate : kIdleTime, kProbesInAWrite * usual_probe(shard, now),
+                   late_in_an_overload(std::chrono::duration_cast<Duration>(usual))});
 }
 
 void ShardRoutes::note_begun(ShardId shard, uint64_t bytes) { shards_.at(shard).load += weight_of(bytes); }
@@ -131,7 +180,7 @@ void ShardRoutes::note_ended(ShardId shard, uint64_t bytes, Duration took, End e
   known.paced = now;
   if (end == End::kOvertaken) return;
   known.is_in_doubt = known.probes.has_failed = false;
-  if (took <= late_after(shard, bytes)) known.rest = 0s, known.rests_until = {};
+  if (took <= late_after(shard, bytes, now)) known.rest = 0s, known.rests_until = {};
   if (samples_.size() == kSamples) samples_.pop_front();
   samples_.push_back({shard, known.pace});
 }
@@ -149,7 +198,7 @@ std::vector<ShardId> ShardRoutes::begin_probes(bool all, Instant now) {
     if (!may_have_files(shard.info)) continue;
     // A shard that has once told no room never will.
     const bool may_tell_room = shard.space || (!shard.probes.ended && shard.paced != Instant::min());
-    if (all || shard.is_in_doubt || shard.probes.has_failed) {
+    if (std::exchange(shard.is_awaited, false) || all || shard.is_in_doubt || shard.probes.has_failed) {
       ask(id, shard.probes, kShardPatience);
     } else if (shard.rest > 0s) {
       ask(id, shard.probes, kTablePeriod);
@@ -162,8 +211,9 @@ std::vector<ShardId> ShardRoutes::begin_probes(bool all, Instant now) {
 
 void ShardRoutes::note_probe(ShardId shard, const Result<ShardProbe>& probe, Instant now) {
   Probes& probes = shard == kCatalog ? catalog_ : shards_.at(shard).probes;
-  const bool was_slow = now - probes.asked.value_or(now) > kShardPatience;
-  probes = {std::nullopt, now, !probe};
+  const Duration took = now - probes.asked.value_or(now);
+  const bool was_slow = took > patience_with(shard, now);
+  probes = {std::nullopt, now, !probe, took};
   if (!probe) return;
   if (shard != kCatalog) {
     shards_.at(shard).is_in_doubt = false;
@@ -180,7 +230,7 @@ void ShardRoutes::note_probe(ShardId shard, const Result<ShardProbe>& probe, Ins
 bool ShardRoutes::is_silent(ShardId shard, Instant now) const {
   if (shard != kCatalog && has_catalog(shard) && is_silent(kCatalog, now)) return true;
   const Probes& probes = shard == kCatalog ? catalog_ : shards_.at(shard).probes;
-  return probes.has_failed || (probes.asked && now - *probes.asked >= kShardPatience);
+  return probes.has_failed || (probes.asked && now - *probes.asked >= patience_with(shard, now));
 }
 
 std::set<ShardId> ShardRoutes::silent_shards(Instant now) const {

@@ -8,10 +8,11 @@
 
 #include "common/env/loop.hpp"
 #include "common/store/shards.hpp"
+#include "helper/hold/pack_queue.hpp"
 
 namespace tp {
 
-// A request that is unanswered for so long is taken to be of a shard that is ill.
+// A request that is unanswered for so long is taken to be of a shard that is ill, unless the others are busy.
 constexpr Duration kShardPatience = 500ms;
 
 class ShardRoutes {
@@ -23,13 +24,20 @@ class ShardRoutes {
   [[nodiscard]] bool has_catalog(ShardId shard) const { return shards_.at(shard).info.has_catalog; }
   [[nodiscard]] bool knows(ShardId shard) const { return shards_.contains(shard); }
 
-  // Of the active shards that are not `tried`, one of those that would be done soonest, with odds by their
-  // free room. Those that rest serve only for want of others.
+  // Of the active shards that are not `tried`, one of those that would be done soonest. They take
+  // turns, and emptier ones get more. Those that rest serve only for want of others.
   [[nodiscard]] std::optional<ShardId> choose(uint64_t bytes, const std::set<ShardId>& tried, Instant now,
                                               uint64_t random) const;
   // It goes by the other shards, so that a slow one never sets its own standard.
-  [[nodiscard]] Duration late_after(ShardId shard, uint64_t bytes) const;
+  [[nodiscard]] Duration late_after(ShardId shard, uint64_t bytes, Instant now) const;
+  // Whether it leaves a probe unanswered for so long that a write to it need not be awaited.
+  [[nodiscard]] bool has_stopped(ShardId shard, Instant now) const;
+  // How long a holder's writes may go without an end before another holder could do better. Zero if unknown.
+  [[nodiscard]] Duration hung_after(uint64_t bytes, Instant now) const;
 
+  void note_chosen(ShardId shard, uint64_t bytes);
+  // A write to it has taken a while, so the next probes are to include it.
+  void note_awaited(ShardId shard) { shards_.at(shard).is_awaited = true; }
   void note_begun(ShardId shard, uint64_t bytes);
   void note_late(ShardId shard, Instant now);
   enum class End : uint8_t {
@@ -53,6 +61,7 @@ class ShardRoutes {
     std::optional<Instant> asked;  // Of one that is under way.
     std::optional<Instant> ended;
     bool has_failed = false;
+    Duration took{0};
   };
   struct Known {
     ShardInfo info;
@@ -65,6 +74,7 @@ class ShardRoutes {
     Instant paced = Instant::min();
     Duration rest{0};  // Until a write is on time, it gets one at a time.
     Instant rests_until;
+    bool is_awaited = false;
   };
   struct Sample {
     ShardId shard = 0;
@@ -73,9 +83,12 @@ class ShardRoutes {
 
   [[nodiscard]] std::optional<double> usual_pace(std::optional<ShardId> besides) const;
   [[nodiscard]] std::vector<const Known*> best_tier(const std::set<ShardId>& tried, Instant now) const;
+  [[nodiscard]] Duration usual_probe(std::optional<ShardId> besides, Instant now) const;
+  [[nodiscard]] Duration patience_with(ShardId shard, Instant now) const;
   static void rest(Known& shard, Instant now);
 
   std::map<ShardId, Known> shards_;
+  FairTurns<ShardId> turns_;
   Probes catalog_;
   std::deque<Sample> samples_;  // Of the last writes that succeeded.
 };
@@ -85,6 +98,8 @@ class ShardRoutes {
 // too.
 class HedgeBudget {
  public:
+  static constexpr double kHangsAt = 8;  // Times as long as a write may take.
+
   // `overdue` is how many times as long as allowed the write has taken. One that hangs needs no token.
   [[nodiscard]] bool allows(uint64_t bytes, double overdue) const;
   void note_hedge(uint64_t bytes);

@@ -81,7 +81,7 @@ Result<bool> Files::confirm(const std::string& key) { return is_durable(key); }
 
 ShardId Files::home_of(const std::string& key) const {
   if (shards.empty() || key.find("/steps/") == std::string::npos) return kCatalog;
-  return shard_in_name(key).value_or(checksum(bytes_of(key)) % shards.size());
+  return stand_in_for(shard_in_name(key).value_or(checksum(bytes_of(key)) % shards.size()));
 }
 
 bool Files::fits(const std::string& key, uint64_t bytes) const {

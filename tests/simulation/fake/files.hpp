@@ -52,6 +52,10 @@ class Files final : public Store {
   };
   // kCatalog for a file that no shard has.
   [[nodiscard]] ShardId home_of(const std::string& key) const;
+  // The first shard has the files of one that is retired.
+  [[nodiscard]] ShardId stand_in_for(ShardId id) const {
+    return id != kCatalog && shards[id].state == ShardState::kRetired ? 0 : id;
+  }
   Part& part(ShardId id) {
     return id != kCatalog ? shards[id] : first_has_catalog ? shards.front() : catalog;
   }

@@ -22,6 +22,7 @@ struct Site {
   Condition lagging_etcd;
   Condition no_store;
   Condition slow_store;
+  Condition hung_store;
   Duration watch_stalls_until{0};    // No news comes from etcd before then.
   Duration sync_time{0};             // What its healthy disk adds to each sync.
   double link_bytes_per_second = 0;  // Each way. 0: no limit.

@@ -15,10 +15,9 @@ void StoreWorkers::run(Lane lane, std::function<void()> work, std::function<void
   }
   const auto job =
       std::make_shared<Job>(Job{std::move(work), std::move(done), written, process_.scheduler.now()});
-  for (ShardId id = 0; id < files_.shards.size(); ++id) {
-    job->table.push_back({id, forgotten_.contains(id) ? ShardState::kForgotten : ShardState::kActive,
-                          id == 0 && files_.first_has_catalog});
-  }
+  states_.resize(files_.shards.size(), ShardState::kActive);
+  for (ShardId id = 0; id < files_.shards.size(); ++id)
+    job->table.push_back({id, states_[id], id == 0 && files_.first_has_catalog});
   process_.after(random_.up_to(200us), [this, job] { resume(job); });
 }
 
@@ -61,7 +60,7 @@ void StoreWorkers::next_stage(const Parts& parts, const Answer<T>& answer, std::
   process_.after(time, [=, this, stage = std::move(stage)] {
     if (files_.delays.holds_next())
       return files_.delays.keep([=, this] { next_stage(parts, answer, stage); });
-    if (files_.hung || any_is(&Files::Part::hung))
+    if (files_.hung || process_.site.hung_store || any_is(&Files::Part::hung))
       return process_.after(100ms, [=, this] { next_stage(parts, answer, stage); });
     if (!is_down() && !(files_.flaky && random_.chance(0.15))) return stage();
     answer(fail(Code::kUnavailable, "the store has failed"));
@@ -152,35 +151,40 @@ Result<bool> StoreWorkers::confirm(const std::string& key) {
 std::vector<ShardInfo> StoreWorkers::known() const { return running_->table; }
 
 Result<> StoreWorkers::refresh() {
-  const Result<std::set<ShardId>> read = call_once<std::set<ShardId>>({kCatalog}, [this] {
-    for (ShardId id = 0; id < files_.shards.size(); ++id) {
-      if (is_forgotten(id)) forgotten_.insert(id);
-    }
-    return forgotten_;
+  const Result<std::vector<ShardState>> read = call_once<std::vector<ShardState>>({kCatalog}, [this] {
+    std::ranges::transform(files_.shards, states_.begin(), &Files::Part::state);
+    return states_;
   });
-  return read.map([this](const std::set<ShardId>& forgotten) {
-    for (const ShardId id : forgotten) running_->table[id].state = ShardState::kForgotten;
+  return read.map([this](const std::vector<ShardState>& states) {
+    for (ShardInfo& shard : running_->table) shard.state = states[shard.id];
   });
 }
 
+// A process that has not heard of a retirement still asks that shard.
+ShardId StoreWorkers::asked_for(ShardId shard) const {
+  const bool is_retired = shard != kCatalog && running_->table[shard].state == ShardState::kRetired;
+  return is_retired ? files_.stand_in_for(shard) : shard;
+}
+
 Result<ShardProbe> StoreWorkers::probe(ShardId shard) {
-  return call_once<ShardProbe>({shard}, [=, this] {
+  return call_once<ShardProbe>({asked_for(shard)}, [=, this] {
     return is_forgotten(shard) ? fail(Code::kNotFound, "the shard is forgotten") : Result<ShardProbe>();
   });
 }
 
 Result<std::vector<StoreEntry>> StoreWorkers::list_on(ShardId shard, const std::string& folder) {
-  return call_once<std::vector<StoreEntry>>({shard}, [=, this] { return list_now({shard}, folder); });
+  return call_once<std::vector<StoreEntry>>(
+      {asked_for(shard)}, [=, this] { return list_now({files_.stand_in_for(shard)}, folder); });
 }
 
 Result<> StoreWorkers::sync_on(ShardId shard, const std::string& folder) {
-  return call_once<void>({shard}, [=, this] { return files_.sync(folder); });
+  return call_once<void>({asked_for(shard)}, [=, this] { return files_.sync(folder); });
 }
 
 StoreWorkers::Parts StoreWorkers::parts_with(const std::string& folder) const {
   Parts parts{kCatalog};
   for (ShardId id = 0; id < files_.shards.size() && home_of(folder + '/') != kCatalog; ++id)
-    parts.push_back(id);
+    parts.push_back(files_.stand_in_for(id));
   return parts;
 }
 

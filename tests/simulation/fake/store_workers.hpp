@@ -40,6 +40,7 @@ class StoreWorkers final : public Workers, public Store, private Shards {
   Result<> sync_on(ShardId shard, const std::string& folder) override;
 
   [[nodiscard]] Parts parts_with(const std::string& folder) const;
+  [[nodiscard]] ShardId asked_for(ShardId shard) const;
   [[nodiscard]] bool is_forgotten(ShardId shard) const;
   [[nodiscard]] Result<std::vector<StoreEntry>> list_now(const Parts& parts, const std::string& folder) const;
 
@@ -69,7 +70,7 @@ class StoreWorkers final : public Workers, public Store, private Shards {
   Process& process_;
   Random& random_;
   JobRef running_;
-  std::set<ShardId> forgotten_;  // As this process has last read the table.
+  std::vector<ShardState> states_;  // As this process has last read the table.
 };
 
 }  // namespace tp::sim
