@@ -69,6 +69,11 @@ class S3Machine:
         space = os.statvfs(f"/proc/{self.mount.pid}/root{self.folder}")
         return (space.f_blocks - space.f_bfree) * space.f_frsize
 
+    def count_files(self) -> int:
+        """MinIO keeps a folder with an xl.meta for each."""
+        bucket = f"/proc/{self.mount.pid}/root{self.folder}/data/tidepool"
+        return sum("xl.meta" in names for _, _, names in os.walk(bucket))
+
     def kill(self) -> None:
         self.server.kill()
         self.server.wait()

@@ -7,9 +7,9 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
-from suite import (costs, cpu, failures, handover, ill_store, limits, links, many_fields, open_steps, parts,
-                   peak_faults, plugins, publishing, reads, step_limits, steps, steps_faults, upgrading,
-                   users)
+from suite import (all_day, costs, cpu, failures, handover, ill_store, limits, links, many_fields, open_steps,
+                   parts, peak_faults, plugins, publishing, reads, step_limits, steps, steps_faults,
+                   upgrading, users)
 from suite.capped import capped_loopback
 from suite.derived import beside_a_burst, q_criterion
 from suite.peer import run_adios2
@@ -139,6 +139,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
     },
     "peak-faults": peak_faults.SCENARIOS,
     "failures": failures.SCENARIOS,
+    "soak": {"all-day": all_day.soak},
     "upgrading": {"rolling-upgrade": upgrading.added_stall},
     "users": {
         "rival": users.rival,

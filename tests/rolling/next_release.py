@@ -8,7 +8,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 FOLDER = Path(f"{Path(os.environ.get('TIDEPOOL_BUILD', ROOT / 'build')).resolve()}-next-release")
-SOURCES = ("bindings", "cmake", "include", "packaging", "src")
+SOURCES = ("bindings", "cmake", "examples", "include", "packaging", "src")
 
 
 def planted_sources() -> dict[Path, bytes]:
