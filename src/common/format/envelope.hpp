@@ -35,6 +35,7 @@ enum class FileKind : uint8_t {
   kExpiry = 31,
   kQuota = 32,
   kTally = 33,
+  kLastCount = 36,
   kWindowsHome = 40,
   kWindowReceipt = 41,
   kDeed = 42,

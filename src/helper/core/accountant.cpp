@@ -20,12 +20,18 @@ struct UserLimits {
   Result<std::optional<Quota>> quota;
   std::optional<StoreSpace> space;
   size_t shards = 1;
+  std::optional<LastCount> count;  // If it was asked for, and the store has answered.
 };
 
-UserLimits read_user_limits(Store& store, const std::string& user) {
+UserLimits read_user_limits(Store& store, const std::string& user, bool wants_count) {
   const std::vector<ShardInfo> shards = known_shards(store).value_or(std::vector<ShardInfo>());
   const size_t active = std::ranges::count(shards, ShardState::kActive, &ShardInfo::state);
-  return {read_user_setting<Quota>(store, user), store.space(), std::max<size_t>(active, 1)};
+  UserLimits limits{read_user_setting<Quota>(store, user), store.space(), std::max<size_t>(active, 1)};
+  if (!wants_count || !limits.quota) return limits;
+  const Result<std::optional<LastCount>> count = read_user_setting<LastCount>(store, user);
+  if (count || count.error().code == Code::kCorrupt)
+    limits.count = count.value_or(std::nullopt).value_or(LastCount());
+  return limits;
 }
 
 }  // namespace
@@ -91,6 +97,7 @@ Task<> Accountant::follow(std::string user) {
     Scope meanwhile;
     meanwhile.spawn(watch_quota(user, followed));
     co_await look_at(user, followed);
+    co_await leave_count(user);
     co_await sleep(node_.loop, std::clamp(kRestAfterALook * (node_.loop.now() - began), kReportPeriod,
                                           kLongestRestOfALook));
   }
@@ -117,7 +124,11 @@ void Accountant::note_quota(const std::string& user, Account& account, const std
 
 // Nothing depends on the exact figure for a user with no quota in a store with room.
 Task<> Accountant::look_at(std::string user, Followed& followed) {
-  const UserLimits limits = co_await node_.in_store(Lane::kPublish, read_user_limits, user);
+  const bool wants_count = !counts_.contains(user);
+  const UserLimits limits = co_await node_.in_store(Lane::kPublish, read_user_limits, user, wants_count);
+  if (limits.count) {
+    counts_.try_emplace(user, Counts{has_surveyed_ ? LastCount() : *limits.count, *limits.count});
+  }
   if (!limits.quota && limits.quota.error().code != Code::kCorrupt) co_return;
   Account& account = followed.account;
   if (limits.quota) {
@@ -177,7 +188,8 @@ std::set<std::string> Accountant::simulations_of(const std::string& user,
   for (const std::string& name : names) {
     const auto known = simulations_.find(name);
     const bool is_new = known == simulations_.end() || known->second.empty();
-    if (is_new ? has_surveyed_ : std::ranges::any_of(known->second, is_own)) own.insert(name);
+    const bool was_counted = counts_.contains(user) && counts_.at(user).unmeasured.bytes.contains(name);
+    if (is_new ? has_surveyed_ || was_counted : std::ranges::any_of(known->second, is_own)) own.insert(name);
   }
   return own;
 }
@@ -194,13 +206,41 @@ StoredBytes Accountant::stored_by(const std::string& user) const {
       if (open && !open->closed() && run->waiting.bytes > 0) stored.waiting[run->id.uid] = run->waiting;
     }
   }
+  if (const auto counts = counts_.find(user); counts != counts_.end()) {
+    for (const auto& [name, bytes] : counts->second.unmeasured.bytes) {
+      const auto known = simulations_.find(name);
+      if (known == simulations_.end() || known->second.empty()) stored.all += bytes;
+    }
+  }
   return stored;
+}
+
+// One that is not measured yet keeps its old figure, or is only named if it is new.
+Task<> Accountant::leave_count(std::string user) {
+  if (!node_.is_oldest() || node_.draining() || (!has_surveyed_ && !counts_.contains(user))) co_return;
+  Counts& counts = counts_[user];
+  LastCount count;
+  for (const auto& [name, runs] : simulations_) {
+    for (const auto& [run_name, run] : runs) {
+      if (run->owner == user && run->bytes > run->remains_bytes)
+        count.bytes[name] += run->bytes - run->remains_bytes;
+    }
+  }
+  count.bytes.insert(counts.unmeasured.bytes.begin(), counts.unmeasured.bytes.end());
+  for (const auto& [id, run] : node_.directory.runs()) {
+    if (run->owner == user && !run->closed()) count.bytes.try_emplace(id.name, 0);
+  }
+  if (!count.outdates(counts.written, std::exchange(counts.seen, count) == count)) co_return;
+  const Result<> written =
+      co_await node_.in_store(Lane::kPublish, write_user_setting<LastCount>, user, count);
+  if (written) counts.written = std::move(count);
 }
 
 void Accountant::keep_only(std::vector<std::string> names) {
   std::ranges::sort(names);
-  std::erase_if(simulations_,
-                [&](const auto& item) { return !std::ranges::binary_search(names, item.first); });
+  const auto has_gone = [&](const auto& item) { return !std::ranges::binary_search(names, item.first); };
+  std::erase_if(simulations_, has_gone);
+  for (auto& [user, counts] : counts_) std::erase_if(counts.unmeasured.bytes, has_gone);
 }
 
 // The oldest helper also surveys unasked, for the tallies that keep `usage` and `ls` quick.
@@ -212,6 +252,13 @@ Task<> Accountant::keep_surveying() {
     if (wanted_until_ < began) continue;
     const bool is_done = co_await survey();
     has_surveyed_ |= is_done;
+    std::set<std::string> owners;
+    for (const auto& [name, runs] : simulations_) {
+      for (const auto& [run_name, run] : runs) owners.insert(run->owner);
+    }
+    for (const std::string& owner : owners) {
+      if (is_done && !owner.empty()) co_await leave_count(owner);
+    }
     rest = is_done ? std::max(kSettlingTime, kRestAfterASurvey * (node_.loop.now() - began)) : kReportPeriod;
   }
 }
@@ -244,6 +291,9 @@ Task<bool> Accountant::measure(std::string name, bool is_thorough) {
     goes_on = runs && is_partial(*runs);
     is_measured = runs && !goes_on;
     if (runs) simulations_[name] = std::move(*runs);
+  }
+  for (auto& [user, counts] : counts_) {
+    if (is_measured) counts.unmeasured.bytes.erase(name);
   }
   measuring_.erase(name);
   co_return is_measured;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/usage/account.hpp"
+#include "common/usage/last_count.hpp"
 #include "common/usage/measure.hpp"
 #include "common/usage/user_settings.hpp"
 #include "helper/node/node.hpp"
@@ -31,6 +32,12 @@ class Accountant {
     bool has_looked = false;
   };
 
+  struct Counts {
+    LastCount unmeasured;  // What is left of the one that it found in the store.
+    LastCount written;
+    LastCount seen;  // At the look before.
+  };
+
   Followed& begin_following(const std::string& user);
   [[nodiscard]] bool follows_unasked(const std::string& user) const;
   void on_report(const ReportUsers& report, const Caller& caller);
@@ -39,6 +46,7 @@ class Accountant {
   Task<> watch_quota(std::string user, Followed& followed);
   void note_quota(const std::string& user, Account& account, const std::optional<Quota>& quota);
   Task<> look_at(std::string user, Followed& followed);
+  Task<> leave_count(std::string user);
   Task<> keep_surveying();
   Task<bool> survey();
   Task<bool> measure_user(std::string user);
@@ -52,6 +60,7 @@ class Accountant {
   Node& node_;
   std::map<std::string, Followed> users_;  // While helpers report on them.
   std::map<std::string, SimulationUsage> simulations_;
+  std::map<std::string, Counts> counts_;  // By user, once the store's has been read or a survey has ended.
   std::set<std::string> measuring_;
   Instant wanted_until_ = Instant::min();  // Surveys are.
   bool has_surveyed_ = false;

@@ -2,16 +2,19 @@
 
 import time
 
+import pytest
+
+from faults.conftest import make_drill, make_site  # noqa: F401
 from faults.rig.shim import Call
-from open_bugs.expecting import expect, open_bug
 from support.processes import wait_until
 from support.sized_runs import KIB, Noise
 from support.writing import published
 from usage.test_quota_edges import fill_quota
 
 
-@open_bug("until it has surveyed the store, an accountant counts only runs that are in use")
-def test_a_quota_stays_used_up_after_a_restart_while_the_store_is_surveyed(make_site, connect):
+@pytest.mark.parametrize("slow", ["/another/", "/jet/"], ids=["another user's runs", "their own"])
+def test_a_quota_stays_used_up_after_a_restart_while_the_store_is_surveyed(
+        make_site, connect, slow):  # noqa: F811
     site = make_site(3, options=["--idle-time", "2"])
     site.run("quota", "ann", "--store", "8MB")
     token = site.token("ann")
@@ -23,10 +26,10 @@ def test_a_quota_stays_used_up_after_a_restart_while_the_store_is_surveyed(make_
     wait_until(lambda: not site.status("--brief")["simulations"], 60, "the runs to leave the pool")
     site.drain(site.running())
     site.grow(3)
-    site.break_store(Call.OPEN | Call.STAT, "/another/", delay_s=600)  # As if there were many.
+    site.break_store(Call.OPEN | Call.STAT, slow, delay_s=600)  # As if there were many.
     run = Noise(connect(token), 1, 64 * KIB, name="wake")
     for step in range(12):
         if run.is_refused(step, 0, "over the quota", 1):
             return
         time.sleep(0.25)  # Helpers report once a second.
-    expect(False, "twelve blocks were saved")
+    pytest.fail("twelve blocks were saved")
