@@ -35,7 +35,7 @@ TEST(Board, NoStallFallsBetweenTwoLooksAndEachIsChartedOnce) {
   const auto look = [&](Duration time, uint32_t waited_ms = 0, const std::string& cause = "") {
     const Instant now(time);
     HelperReport report{.runs = helper.totals(now), .clock_ms = TrafficLog::clock_ms(now)};
-    report.senders = {{{1, 1, {{kJet, waited_ms, cause}}}}};
+    report.senders = {{{1, 1, {{kJet, waited_ms, cause, WaitCause::kStoreFull}}}}};
     board.take(survey_at(time, {report}), 0);
     return board.samples().back().stall_seconds.known();
   };
@@ -47,7 +47,7 @@ TEST(Board, NoStallFallsBetweenTwoLooksAndEachIsChartedOnce) {
   look(147s, 42000, "full");
   EXPECT_EQ(look(149s, 44000, "full"), 44);
   EXPECT_THAT(metrics_text(board),
-              HasSubstr(R"(run_blocked_seconds{simulation="jet",run="0",cause="full"} 44)"));
+              HasSubstr(R"(run_blocked_seconds{simulation="jet",run="0",cause="store_full"} 44)"));
   look(150s, 44900, "the last instant's");
   helper.saved(kJet, 2, 45s, Instant(150s + 100ms));
   helper.saved(kJet, 3, 32ms, Instant(151s));

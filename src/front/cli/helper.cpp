@@ -15,6 +15,7 @@ struct Options {
 
 Result<> run(const Options& options) {
   HelperProcessOptions process = options.process;
+  process.release = TIDEPOOL_VERSION;
   if (options.tuning.staging_bytes != 0) process.config.staging_bytes = options.tuning.staging_bytes;
   if (options.tuning.idle_s != 0) process.config.ledger.idle_time = from_seconds(options.tuning.idle_s);
   process.config.analysis.plugin_dir = options.tuning.plugin_dir;

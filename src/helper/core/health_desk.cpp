@@ -1,5 +1,7 @@
 #include "helper/core/health_desk.hpp"
 
+#include "common/protocol/full_links.hpp"
+
 namespace tp {
 
 HealthDesk::HealthDesk(Node& node, StepClocks& clocks) : node_(node), clocks_(clocks), heard_(node.loop) {
@@ -19,6 +21,21 @@ HealthDesk::HealthDesk(Node& node, StepClocks& clocks) : node_(node), clocks_(cl
   scope_.spawn(keep_time());
 }
 
+HelperReport HealthDesk::report_on_runs(const TrafficLog& traffic, const Principal& who) const {
+  const Instant now = node_.loop.now();
+  HelperReport report{.runs = traffic.totals(now),
+                      .clock_ms = TrafficLog::clock_ms(now),
+                      .backlogs = clocks_.backlogs(now),
+                      .id = node_.self.id,
+                      .senders = senders_.states(who),
+                      .begun = begun_.list(who)};
+  if (who.is_pool()) return report;
+  const auto is_anothers = [&](const auto& item) { return node_.directory.owner_of(item.run) != who.user; };
+  std::erase_if(report.runs, is_anothers);
+  std::erase_if(report.backlogs, is_anothers);
+  return report;
+}
+
 void HealthDesk::on_pulse(Pulse pulse, const Caller& caller) {
   if (pulse.runs.size() > Pulse::kMostRuns) return caller.refuse({Code::kInvalid, "too many runs"});
   // Operators do not ask the others for their reports, or not for long.
@@ -29,10 +46,12 @@ void HealthDesk::on_pulse(Pulse pulse, const Caller& caller) {
                                  check_name("a name", wait.run.name) && check_name("a run", wait.run.run);
     return !run && !waits_to_resume;
   });
-  senders_.hear(caller.link(), std::move(pulse));
+  const bool may_be_links = std::ranges::any_of(
+      pulse.runs, [](const RunWait& wait) { return wait.waited_ms > 0 && may_be_a_full_link(wait.kind); });
+  senders_.hear(caller.link(), std::move(pulse), caller.principal().user);
   heard_.ring();
   if (!is_active) return caller.refuse({Code::kUnavailable, "the helper is not active"});
-  caller.reply(PulseAnswer{});
+  caller.reply(PulseAnswer{may_be_links ? queue_.queue_ms() : std::nullopt});
 }
 
 void HealthDesk::on_run_changed(const RunId& id) {
@@ -42,7 +61,9 @@ void HealthDesk::on_run_changed(const RunId& id) {
     return clocks_.forget_former_clocks(id);
   }
   if (run->closed()) senders_.forget(id);
-  if (std::exchange(ledgers_[id], run->ledger.id) == run->ledger.id) return;
+  const bool has_moved = std::exchange(ledgers_[id], run->ledger.id) != run->ledger.id;
+  if (has_moved || run->closed()) begun_.follow_ledger(*run);
+  if (!has_moved) return;
   const std::vector<Identity>& members = run->ledger.members;
   for (const StepAges& ages : clocks_.ages(id, node_.loop.now())) {
     for (const Identity& member : members) {

@@ -2,9 +2,12 @@
 // its former members. From those ages it tells holders which step a run waits for.
 #pragma once
 
+#include "helper/core/begun_steps.hpp"
+#include "helper/core/queue_probe.hpp"
 #include "helper/node/node.hpp"
 #include "helper/node/sender_log.hpp"
 #include "helper/node/step_clocks.hpp"
+#include "helper/node/traffic.hpp"
 
 namespace tp {
 
@@ -13,6 +16,8 @@ class HealthDesk {
   HealthDesk(Node& node, StepClocks& clocks);
 
   [[nodiscard]] std::vector<SenderState> senders() const { return senders_.states(); }
+  // The part of a report that is about runs, for those that `who` may see.
+  [[nodiscard]] HelperReport report_on_runs(const TrafficLog& traffic, const Principal& who) const;
 
  private:
   void on_pulse(Pulse pulse, const Caller& caller);
@@ -22,6 +27,8 @@ class HealthDesk {
   Node& node_;
   StepClocks& clocks_;
   SenderLog senders_;
+  BegunSteps begun_{node_, clocks_};
+  QueueProbe queue_{node_};
   std::map<RunId, ConfigId> ledgers_;  // As last seen.
   Bell heard_;
   Scope scope_;

@@ -79,6 +79,7 @@ class Helper {
   void on_upkeep_due(std::function<void(const RunId&)> listener);
   // `source` gives HelperReport::upkeep_waits.
   void report_upkeep_waits(std::function<std::vector<std::string>()> source);
+  void report_setup(std::function<HelperSetup()> source);
 
  private:
   class Parts;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/protocol/send.hpp"
 #include "common/store/identity.hpp"
 #include "common/store/shards.hpp"
 #include "helper/ledger/look_up.hpp"
@@ -95,6 +96,12 @@ bool StoreProof::is_proved() const {
 
 bool StoreProof::may_join() const {
   return is_proved() || (!missed_since_ && (put_off_ || node_.draining()));
+}
+
+Trouble StoreProof::trouble() const {
+  if (ever_proved_ || !put_off_) return {};
+  return {WaitCause::kStoreFails,
+          store_fails_ ? write_error_ : "no other helper has confirmed yet that it has the pool's store"};
 }
 
 void StoreProof::update() {
@@ -288,6 +295,7 @@ Task<Result<>> StoreProof::write(ProofFile file, ShardProof::Ids shards) {
     const std::optional<Result<uint64_t>> left = co_await writing.within(kJoinPatience);
     write_time_ = std::min(node_.loop.now() - began, kLongestWrite);
     store_fails_ = !left || !*left;
+    if (store_fails_) write_error_ = left ? left->error().message : "it does not answer";
     if (!store_fails_) works_for_others_ = 0;
     if (left) co_return left->map([this](uint64_t store) { store_ = store; });
     const Error silence{Code::kTimeout, "it does not answer"};
@@ -299,15 +307,36 @@ Task<Result<>> StoreProof::write(ProofFile file, ShardProof::Ids shards) {
 Task<> StoreProof::join_if_all_fail(Error trouble) {
   if (put_off_ || ever_proved_) co_return;
   const bool works = co_await works_for_a_fellow(kJoinPatience);
-  put_off_ = !works;
+  bool is_alone = false;
+  if (!works) is_alone = co_await is_cut_off();
+  put_off_ = !works && !is_alone;
   if (std::exchange(last_trouble_, trouble.message) != trouble.message || put_off_) {
     spdlog::warn("{}: {}",
-                 works ? "not joining, since the store fails here and works for the others"
-                       : "cannot check the store yet",
+                 works      ? "not joining, since the store fails here and works for the others"
+                 : is_alone ? "not joining, since it can reach neither the store nor the other helpers"
+                            : "cannot check the store yet",
                  trouble.message);
   }
   update();
-  if (works) co_await sleep(node_.loop, kJoinPatience);
+  if (!put_off_) co_await sleep(node_.loop, kJoinPatience);
+}
+
+// Fellows that it cannot reach say nothing of their store. One that has died or is paused soon loses its
+// lease.
+Task<bool> StoreProof::is_cut_off() {
+  auto [fellows, have_leases] = witnesses();
+  if (!have_leases || fellows.empty()) co_return false;
+  std::ranges::rotate(fellows, fellows.begin() + static_cast<int64_t>(node_.loop.random() % fellows.size()));
+  fellows.resize(std::min(fellows.size(), kAskedAtOnce));
+  const Inbox<Answer<NoReply>> answers(node_.loop);
+  for (const Identity& fellow : fellows) node_.ask(fellow.address, Ping{}, kJoinPatience, answers);
+  size_t ended = 0;
+  for (size_t awaited = fellows.size(); awaited > 0; --awaited) {
+    const Answer<NoReply> answer = co_await answers;
+    if (answer.result) co_return false;
+    if (shows_an_end(answer.result.error())) ++ended;
+  }
+  co_return ended < fellows.size();
 }
 
 Task<bool> StoreProof::works_for_a_fellow(Duration patience) {

@@ -8,6 +8,7 @@
 // moved, so it needs all.
 #pragma once
 
+#include "common/protocol/cause.hpp"
 #include "helper/core/shard_proof.hpp"
 #include "helper/node/node.hpp"
 
@@ -44,6 +45,8 @@ class StoreProof {
   // True while it has never had the store, and that has worked for its fellows for some time. It should then
   // not be in the pool: blocks and ledgers that only such helpers have cannot be published.
   [[nodiscard]] bool is_alone_without_store() const { return works_for_others_ >= kLooksAtOthers; }
+  // Why it has never been able to use the store. Empty once it has.
+  [[nodiscard]] Trouble trouble() const;
   // `observer` runs when one of those may have changed.
   void observe(std::function<void()> observer) { observers_.push_back(std::move(observer)); }
 
@@ -74,6 +77,7 @@ class StoreProof {
   Task<Result<>> write(ProofFile file, ShardProof::Ids shards);
   Task<> join_if_all_fail(Error trouble);
   Task<bool> works_for_a_fellow(Duration patience);
+  Task<bool> is_cut_off();
   Task<> compare_with_fellows();
   std::vector<Identity> ask_some(FindProof request, Duration patience, const Answers& answers);
   Task<Verdict> show(ProofFile file);
@@ -100,6 +104,7 @@ class StoreProof {
   int works_for_others_ = 0;    // Looks in a row, since then.
   std::vector<Caller> askers_;  // They share one try of this helper's store.
   std::string last_trouble_;
+  std::string write_error_;  // Of its last file.
   Revision anchored_ = 0;
   Duration write_time_{0};                   // Of its last file.
   std::optional<Instant> unanswered_since_;  // While its own store works, and the anchor stays the same.

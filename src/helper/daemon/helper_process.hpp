@@ -8,6 +8,7 @@ namespace tp {
 
 // What is left empty gets a default.
 struct HelperProcessOptions {
+  std::string release;
   HelperConfig config;    // `dir` is needed. `address` is the one to advertise, and may be just a host.
   Address listen;         // "host:port", "host" or ":port".
   std::string interface;  // A name or a subnet, whose address it advertises.

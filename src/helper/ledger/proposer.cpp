@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include "common/format/seats.hpp"
+#include "common/protocol/cause.hpp"
 #include "common/protocol/tuning.hpp"
 #include "helper/ledger/ask_members.hpp"
 #include "helper/ledger/chain.hpp"
@@ -245,8 +246,9 @@ Task<> Proposer::poll(Batch& batch, const Epoch& config, Request request, const 
                           "a writer has declared the run finished with an earlier step"));
   } else if (tally.too_far > 0) {
     node_.count("too_far_ahead");
-    batch.settle_all(fail(Code::kUnavailable,
-                          "the run has too many open steps; `tidepool status` shows what the oldest lacks"));
+    batch.settle_all(fail({Code::kUnavailable,
+                           "the run has too many open steps; `tidepool status` shows what the oldest lacks",
+                           WaitCause::kOpenSteps}));
   }
 }
 

@@ -12,11 +12,11 @@ constexpr size_t kMostEnded = 16384;
 
 }  // namespace
 
-void SenderLog::hear(LinkId link, Pulse pulse) {
-  SenderState& sender = senders_[link];
+void SenderLog::hear(LinkId link, Pulse pulse, std::string user) {
+  Sender& sender = senders_[link];
   if (pulse.sender == sender.last.sender && pulse.serial < sender.last.serial) return;
   for (RunWait& wait : pulse.runs) wait.cause.resize(std::min(wait.cause.size(), kLongestCause));
-  sender = {std::move(pulse)};
+  sender = {{std::move(pulse)}, std::move(user)};
 }
 
 void SenderLog::lose(LinkId link) {
@@ -40,10 +40,12 @@ void SenderLog::forget(const RunId& run) {
     std::erase_if(sender.last.runs, [&](const RunWait& wait) { return wait.run == run; });
 }
 
-std::vector<SenderState> SenderLog::states() const {
+std::vector<SenderState> SenderLog::states(const Principal& who) const {
   std::vector<SenderState> all;
   all.reserve(senders_.size());
-  for (const auto& [link, sender] : senders_) all.push_back(sender);
+  for (const auto& [link, sender] : senders_) {
+    if (who.is_pool() || who.user == sender.user) all.push_back(static_cast<const SenderState&>(sender));
+  }
   return all;
 }
 

@@ -11,7 +11,7 @@ class SenderLog {
  public:
   static constexpr Duration kTick = 1s;
 
-  void hear(LinkId link, Pulse pulse);
+  void hear(LinkId link, Pulse pulse, std::string user = "");
   void lose(LinkId link);
   // Silence is counted in these calls, so that a pause of this helper is not taken for one of its senders.
   void tick();
@@ -19,11 +19,16 @@ class SenderLog {
   void forget(const RunId& run);
 
   [[nodiscard]] bool empty() const { return senders_.empty(); }
-  [[nodiscard]] std::vector<SenderState> states() const;
+  // Of the senders that `who` may see.
+  [[nodiscard]] std::vector<SenderState> states(const Principal& who = {}) const;
 
  private:
+  struct Sender : SenderState {
+    std::string user;
+  };
+
   // One for each link, so their number follows that of the connections.
-  std::map<LinkId, SenderState> senders_;
+  std::map<LinkId, Sender> senders_;
 };
 
 }  // namespace tp

@@ -7,25 +7,40 @@
 #include "common/base/wording.hpp"
 #include "common/env/wire_version.hpp"
 #include "operator/admin/bearing.hpp"
+#include "operator/admin/helper_alerts.hpp"
 
 namespace tp {
 namespace {
 
 constexpr double kLongExposure = 1;
 
-std::string some_of(std::vector<std::string> names) {
-  constexpr size_t kNamed = 32;
-  if (const size_t count = names.size(); count > kNamed) {
-    names.resize(kNamed);
-    names.push_back(fmt::format("and {} more", count - kNamed));
-  }
-  return fmt::format("{}", fmt::join(names, " "));
+void add_helpers(std::vector<std::string>& alerts, const std::vector<HelperId>& ids, std::string_view what) {
+  if (!ids.empty()) alerts.push_back(helpers_sentence(ids, what));
 }
 
-void add_helpers(std::vector<std::string>& alerts, const std::vector<HelperId>& ids, std::string_view what) {
-  if (!ids.empty())
-    alerts.push_back(fmt::format("{} {}: {}", counted(ids.size(), "helper"), what, some_of(ids)));
-}
+// Helpers with one kind of trouble share an alert, which has the words of the first.
+class Troubled {
+ public:
+  void add(const HelperId& id, const Trouble& trouble) {
+    Group& group = groups_[trouble.cause];
+    if (group.ids.empty()) group.words = trouble.words;
+    group.ids.push_back(id);
+  }
+  void add_alerts(std::vector<std::string>& alerts, std::string_view what) const {
+    for (const auto& [cause, group] : groups_) {
+      alerts.push_back(helpers_sentence(group.ids, what));
+      if (!group.words.empty()) alerts.back() += fmt::format(". {} says: {}", group.ids.front(), group.words);
+    }
+  }
+
+ private:
+  struct Group {
+    std::vector<HelperId> ids;
+    std::string words;
+  };
+
+  std::map<WaitCause, Group> groups_;
+};
 
 }  // namespace
 
@@ -62,6 +77,9 @@ std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports
         "The store is full, so publishing waits. Delete steps with `tidepool rm`, or enlarge it");
   if (services && !services->store_error.empty())
     alerts.push_back("The store takes no writes, so publishing waits: " + services->store_error);
+  for (const ShardHealth& shard : shards_of(reports, services)) {
+    if (!shard.trouble.empty()) alerts.push_back(describe(shard));
+  }
   if (!pool.helpers.empty() &&
       std::ranges::count(pool.helpers, HelperState::kActive, &HelperStatus::state) <= pool.failures)
     alerts.push_back(fmt::format("Fewer than {} helpers are active, so any rank that sends must wait",
@@ -69,21 +87,22 @@ std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports
   if (const Bearing bearing = bearing_of(pool, reports); falls_short(bearing))
     alerts.push_back(describe(bearing));
   std::vector<HelperId> silent;
-  std::vector<HelperId> failing;
-  std::vector<HelperId> full;
+  Troubled failing;
+  Troubled full;
   std::vector<HelperId> ailing;
   for (size_t i = 0; i < reports.size(); ++i) {
     const HelperStatus& helper = pool.helpers[i];
     // One that drains may have left since the pool's status was read.
     const bool missed = helper.state == HelperState::kActive && !reports[i];
     if (missed || helper.state == HelperState::kSilent) silent.push_back(helper.id);
-    if (reports[i] && gauge(*reports[i], "store_failing") > 0) failing.push_back(helper.id);
-    if (reports[i] && gauge(*reports[i], "staging_full") > 0) full.push_back(helper.id);
+    if (reports[i] && (gauge(*reports[i], "store_failing") > 0 || !reports[i]->store.empty()))
+      failing.add(helper.id, reports[i]->store);
+    if (reports[i] && gauge(*reports[i], "staging_full") > 0) full.add(helper.id, reports[i]->staging);
     if (reports[i] && gauge(*reports[i], "disk_failing") > 0) ailing.push_back(helper.id);
   }
   add_helpers(alerts, silent, "not answering");
-  add_helpers(alerts, failing, "unable to write to the store");
-  add_helpers(alerts, full, "out of staging space");
+  failing.add_alerts(alerts, "unable to write to the store");
+  full.add_alerts(alerts, "out of staging space");
   add_helpers(alerts, ailing, "with a failing disk, to be replaced");
   if (has_any(reports, "blocks_missing"))
     alerts.emplace_back(
@@ -98,6 +117,7 @@ std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports
   for (const std::optional<HelperReport>& report : reports) {
     if (report) alerts.insert(alerts.end(), report->upkeep_waits.begin(), report->upkeep_waits.end());
   }
+  std::ranges::move(compare_setups(pool, reports).alerts, std::back_inserter(alerts));
   for (const auto& [version, hosts] : refused_hosts(reports)) {
     alerts.push_back(
         fmt::format("Programs of {} release of Tidepool were refused in the last minute, and can save "

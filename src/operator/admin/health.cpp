@@ -67,6 +67,22 @@ bool is_held_up(const RunBacklog& backlog) {
          (is_behind(backlog) ? kLongLagOfSeveralMs : std::max(kLeastHoldUpMs, 2 * backlog.fill_ms));
 }
 
+// The step that the run's first writer has left open for far longer than usual, and that no other has ended.
+const StepBegun* overdue_step(const RunStatus& status, const RunFigures& figures) {
+  if (!figures.begun || figures.blocked > 0 || status.open_steps.size() != 1) return nullptr;
+  const OpenStep& open = status.open_steps.front();
+  const StepBegun& begun = *figures.begun;
+  const bool is_overdue = begun.quiet_ms > kLeastHoldUpMs && begun.quiet_ms / 2 > begun.usual_ms;
+  return is_overdue && open.step == begun.step && open.saved == 0 ? &begun : nullptr;
+}
+
+// "the arrays of 1 writer (writer 4)", or "3 blocks".
+std::string lacking_in(const OpenStep& step, const Declaration& run) {
+  if (run.writers == 0) return counted(step.missing.size(), "block");
+  const std::string arrays = "the arrays of " + counted(step.missing.size(), "writer");
+  return step.missing.size() == 1 ? fmt::format("{} (writer {})", arrays, step.missing.front()) : arrays;
+}
+
 std::string age(const RunBacklog& backlog, int64_t ms) {
   return fmt::format("{}{:.0f} s", backlog.untimed ? "at least " : "", seconds_in(ms));
 }
@@ -91,6 +107,7 @@ void add_senders(std::map<RunId, RunFigures>& runs, const HelperReports& reports
       } else if (seconds_in(wait.waited_ms) > run.blocked) {
         run.blocked = seconds_in(wait.waited_ms);
         run.blocked_by = wait.cause;
+        run.blocked_cause = wait.kind;
       }
     }
   }
@@ -124,7 +141,9 @@ void add_absent_members(std::map<RunId, RunFigures>& runs, const HelperReports& 
     figures.lacks_quorum = true;
     figures.doubt = fmt::format("members of the run's ledger do not answer: {}", fmt::join(absent, " "));
     // No block can be saved so. A sender knows only whom it has asked, and that one may wait for the others.
-    if (figures.blocked > 0) figures.blocked_by = figures.doubt;
+    if (figures.blocked == 0) continue;
+    figures.blocked_by = figures.doubt;
+    figures.blocked_cause = WaitCause::kLedger;
   }
 }
 
@@ -152,6 +171,10 @@ std::map<RunId, RunFigures> figures_of(const HelperReports& reports, const PoolS
       RunFigures& run = runs[backlog.run];
       run.backlog = std::exchange(run.has_backlog, true) ? merge(backlog, run.backlog) : backlog;
     }
+    for (const StepBegun& step : report->begun) {
+      std::optional<StepBegun>& newest = runs[step.run].begun;
+      if (!newest || step.quiet_ms < newest->quiet_ms) newest = step;
+    }
   }
   add_senders(runs, reports);
   add_absent_members(runs, reports, pool);
@@ -162,10 +185,13 @@ std::map<RunId, RunFigures> figures_of(const HelperReports& reports, const PoolS
 }
 
 void add_unended_step(RunStatus& status, const RunFigures& figures) {
+  const bool is_begun = figures.begun && figures.begun->step == status.published;
   if (status.declaration.writers == 0 || status.closed || !status.open_steps.empty() ||
-      figures.staged_step < status.published || (status.last && *status.last < status.published))
+      (figures.staged_step < status.published && !is_begun) ||
+      (status.last && *status.last < status.published))
     return;
   OpenStep& step = status.open_steps.emplace_back(OpenStep{.step = status.published});
+  if (is_begun) step.given_number = figures.begun->number;
   for (const Slot slot : status.declaration.slots_in(step.step)) step.missing.push_back(slot);
   status.open_step_count = 1;
 }
@@ -192,7 +218,7 @@ RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<R
   const RunStatus* read = status != nullptr && *status ? &**status : nullptr;
   const RunBacklog& backlog = figures.backlog;
   const bool is_stored = run.ledger.empty();
-  // Writers that are still there may take as long as they like to end a step.
+  // A step that no writer has ended is judged by its age alone, while they may still be there.
   const auto counts = [&](const OpenStep& step) { return is_stored || step.saved > 0; };
   const OpenStep* oldest =
       read != nullptr && std::ranges::any_of(read->open_steps, counts) ? &read->open_steps.front() : nullptr;
@@ -221,6 +247,12 @@ RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<R
     add(Condition::kHeldUp, fmt::format("its oldest unpublished step lacks blocks, and has had none for {}",
                                         age(backlog, backlog.lacking_ms)));
   }
+  if (const StepBegun* step =
+          read != nullptr && !is_stored && !run.closed ? overdue_step(*read, figures) : nullptr) {
+    add(Condition::kHeldUp,
+        fmt::format("no writer has ended step {}, and writer 0 has sent nothing of it for {:.0f} s",
+                    step->number, seconds_in(step->quiet_ms)));
+  }
   if (is_behind(backlog)) {
     add(Condition::kBehind,
         fmt::format("publishing is {} and {} behind", counted(backlog.complete_steps, "step"),
@@ -236,10 +268,7 @@ RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<R
   if (health.troubles.empty() && is_stored && !run.closed && oldest != nullptr && !oldest->missing.empty()) {
     add(Condition::kIncomplete,
         fmt::format("its writers have gone, and {} lacks {}. Send them, or close the run",
-                    oldest->name(read->declaration),
-                    read->declaration.writers > 0
-                        ? "the arrays of " + counted(oldest->missing.size(), "writer")
-                        : counted(oldest->missing.size(), "block")));
+                    oldest->name(read->declaration), lacking_in(*oldest, read->declaration)));
   }
   if (status != nullptr && !*status)
     add(Condition::kUnknown, "its ledger cannot be read: " + status->error().message);

@@ -17,8 +17,10 @@ struct RunFigures {
   std::optional<double> newest_stall;  // The longest wait among that step's saved blocks.
   double blocked = 0;                  // The longest among blocks that are not saved yet.
   std::string blocked_by;
-  std::string doubt;                     // Why ranks may wait, or wait longer, unknown to the pool.
-  double worst_stall = 0;                // Of the last minute, ended or not.
+  WaitCause blocked_cause{};
+  std::optional<StepBegun> begun;  // A whole step that its first writer has begun. It may have ended since.
+  std::string doubt;               // Why ranks may wait, or wait longer, unknown to the pool.
+  double worst_stall = 0;          // Of the last minute, ended or not.
   std::optional<StepIndex> staged_step;  // The newest of which a block or a part has come.
   StepIndex published_step = 0;
   std::optional<double> published_lag;  // From that step's last block until it was visible.
@@ -30,12 +32,12 @@ struct RunFigures {
   [[nodiscard]] std::optional<double> lag() const;
   [[nodiscard]] bool running() const;
   // Such a run is shown even if it has left the pool.
-  [[nodiscard]] bool may_wait() const { return blocked > 0 || !doubt.empty(); }
+  [[nodiscard]] bool may_wait() const { return blocked > 0 || !doubt.empty() || begun; }
 };
 
 std::map<RunId, RunFigures> figures_of(const HelperReports& reports, const PoolStatus& pool = {});
 
-// A ledger knows nothing of a whole step until a writer ends it. This adds one of which only parts have come.
+// A ledger knows nothing of a whole step until a writer ends it. This adds one that has only been begun.
 void add_unended_step(RunStatus& status, const RunFigures& figures);
 
 // The worst first. Those before kRunning need attention.

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "operator/admin/alerts.hpp"
+#include "operator/admin/helper_alerts.hpp"
 
 namespace tp {
 namespace {
@@ -147,12 +148,17 @@ uint64_t unlisted_count(const LeftRuns& left) { return left.more + left.unnamed 
 
 struct Verdict {
   std::vector<std::string> alerts;
+  std::vector<std::string> notes;
   std::vector<std::pair<RunFigures, RunHealth>> runs;
 };
 
 Verdict verdict_of(const StatusReport& report) {
   if (!report.checkup) return {};
-  Verdict verdict{pool_alerts(report.pool, report.checkup->reports, report.checkup->services)};
+  Verdict verdict;
+  if (report.checkup->is_of_pool) {
+    verdict.alerts = pool_alerts(report.pool, report.checkup->reports, report.checkup->services);
+    verdict.notes = compare_setups(report.pool, report.checkup->reports).notes;
+  }
   if (report.no_seed_answers)
     verdict.alerts.emplace_back(
         "No seed of the pool file answers, so new jobs cannot find the pool. Bring one back, or run "
@@ -203,20 +209,22 @@ std::string calm_runs_line(const Verdict& verdict) {
 void add_health(Json& json, const StatusReport& report) {
   if (!report.checkup) return;
   const Verdict verdict = verdict_of(report);
-  json["healthy"] = verdict.alerts.empty();
+  for (size_t i = 0; i < verdict.runs.size(); ++i)
+    json["simulations"][i].update(std::apply(health_json, verdict.runs[i]));
   json["alerts"] = verdict.alerts;
-  json.update(services_json(report.checkup->services));
+  if (!report.checkup->is_of_pool) return;
+  json["healthy"] = verdict.alerts.empty();
+  json["notes"] = verdict.notes;
+  json.update(services_json(report.checkup->services, report.checkup->reports));
   json.update(bearing_json(bearing_of(report.pool, report.checkup->reports)));
   const Exposure exposure = exposure_of(report.checkup->reports);
   json["exposed_bytes"] = static_cast<uint64_t>(exposure.bytes);
   json["exposed_seconds"] = exposure.seconds;
-  for (size_t i = 0; i < verdict.runs.size(); ++i)
-    json["simulations"][i].update(std::apply(health_json, verdict.runs[i]));
 }
 
 }  // namespace
 
-Json services_json(const Result<ServiceHealth>& services) {
+Json services_json(const Result<ServiceHealth>& services, const HelperReports& reports) {
   const auto or_nothing = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
   const auto service = [&](std::string ServiceHealth::*error) -> Json {
     const std::string& text = services ? (*services).*error : services.error().message;
@@ -224,6 +232,16 @@ Json services_json(const Result<ServiceHealth>& services) {
   };
   Json json{{"etcd", service(&ServiceHealth::etcd_error)}, {"store", service(&ServiceHealth::store_error)}};
   json["etcd"]["members_error"] = or_nothing(services ? services->etcd_members_error : "");
+  Json& store = json["store"];
+  store["shards"] = Json::array();
+  for (const ShardHealth& shard : shards_of(reports, services)) {
+    const bool is_well = shard.trouble.empty();
+    store["shards"].push_back({{"id", shard.shard},
+                               {"location", shard.location},
+                               {"cause", is_well ? Json() : Json(cause_name(shard.trouble.cause))},
+                               {"error", or_nothing(shard.trouble.words)}});
+    if (!is_well && store["ok"] == true) store.update({{"ok", false}, {"error", describe(shard)}});
+  }
   return json;
 }
 
@@ -243,6 +261,7 @@ Json health_json(const RunFigures& figures, const RunHealth& health) {
           {"worst_stall_s", figures.worst_stall},
           {"blocked_s", figures.blocked},
           {"blocked_by", figures.blocked > 0 ? Json(figures.blocked_by) : Json()},
+          {"blocked_cause", figures.blocked > 0 ? Json(cause_name(figures.blocked_cause)) : Json()},
           {"lag_s", or_null(health.lag)},
           {"backlog", or_null(health.backlog)}};
 }
@@ -298,7 +317,8 @@ std::string status_text(const StatusReport& report, bool all) {
   const Verdict verdict = verdict_of(report);
   std::vector<std::string> lines;
   add_helpers(lines, report.pool, all);
-  if (report.checkup) lines.push_back(describe(bearing_of(report.pool, report.checkup->reports)) + '.');
+  const bool is_of_pool = report.checkup && report.checkup->is_of_pool;
+  if (is_of_pool) lines.push_back(describe(bearing_of(report.pool, report.checkup->reports)) + '.');
   if (report.pool.runs.empty()) lines.emplace_back("No simulations.");
   const auto is_left_out = [&](const auto& run) {
     return !all && verdict.runs.size() > kMostListed && run.second.troubles.empty();
@@ -322,8 +342,8 @@ std::string status_text(const StatusReport& report, bool all) {
     if (report.unlisted->away > 0)
       lines.back() += fmt::format(", {} of them last seen moved or removed", report.unlisted->away);
   }
-  if (report.checkup && verdict.alerts.empty())
-    lines.emplace_back("Healthy. etcd and the store take writes.");
+  for (const std::string& note : verdict.notes) lines.push_back("Note: " + note);
+  if (is_of_pool && verdict.alerts.empty()) lines.emplace_back("Healthy. etcd and the store take writes.");
   if (!verdict.alerts.empty()) lines.emplace_back("NOT HEALTHY:");
   for (const std::string& alert : verdict.alerts) lines.push_back("  " + alert);
   std::string text;

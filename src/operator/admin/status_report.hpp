@@ -10,11 +10,12 @@ namespace tp {
 struct Checkup {
   HelperReports reports;
   Result<ServiceHealth> services;
+  bool is_of_pool = true;  // With a token it has only the user's runs, and no services.
 };
 
 struct StatusReport {
   PoolStatus pool;
-  std::optional<Checkup> checkup;       // Needs `runs`, and the pool's key.
+  std::optional<Checkup> checkup;       // Needs `runs`.
   std::vector<int64_t> etcd_pids;       // Known only for a local pool.
   std::vector<Result<RunStatus>> runs;  // One for each of pool.runs, or none if they were not asked for.
   Result<LeftRuns> unlisted;            // Counts those that have left etcd, and that pool.runs lacks.
@@ -28,8 +29,8 @@ std::string_view state_name(HelperState state);
 // "rho 0-3, 7; u 2", cut short if it is long.
 std::string describe_blocks(const Declaration& declaration, const std::vector<Slot>& slots);
 
-// "etcd" and "store", each with "ok" and "error".
-nlohmann::ordered_json services_json(const Result<ServiceHealth>& services);
+// "etcd" and "store", each with "ok" and "error", and the store with "shards".
+nlohmann::ordered_json services_json(const Result<ServiceHealth>& services, const HelperReports& reports);
 // "failures", and "bears" with "helpers", "domains" and "cause".
 nlohmann::ordered_json bearing_json(const Bearing& bearing);
 // "state", "troubles" and the figures.

@@ -251,6 +251,10 @@ void Board::take_figures(RunBoard& run, RunFigures now, const EndedStall& ended,
   if (ended_stall > 0) run.stalls[ended.step] = std::max(run.stalls[ended.step], ended_stall);
   while (run.stalls.size() > kStepsKept) run.stalls.erase(run.stalls.begin());
   run.changed_since_check |= run.status && now.published_lag && run.status->published <= now.published_step;
+  const auto begun_of = [](const RunFigures& one) {
+    return one.begun ? std::optional(one.begun->step) : std::nullopt;
+  };
+  run.changed_since_check |= begun_of(now) != begun_of(before);
   run.figures = std::move(now);
   run.store_failing = is_store_failing(services_);
 

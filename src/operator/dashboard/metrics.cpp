@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "operator/admin/alerts.hpp"
+#include "operator/admin/helper_alerts.hpp"
 #include "operator/admin/status_report.hpp"
 #include "operator/dashboard/views.hpp"
 
@@ -116,7 +117,7 @@ void add_run(Families& families, const RunBoard& run) {
       Figure{figures.worst_stall, figures.doubt.empty()}.known());
   if (figures.blocked > 0) {
     families.add("run_blocked_seconds", "How long the oldest unsaved block has waited, and why.",
-                 labels + ',' + label("cause", figures.blocked_by), figures.blocked);
+                 labels + ',' + label("cause", cause_name(figures.blocked_cause)), figures.blocked);
   }
   add("lag_seconds", "From a step's last block until it was visible, or until now if that is longer.",
       health.lag);
@@ -153,6 +154,12 @@ std::string metrics_text(const Board& board, const StoreUsage& usage) {
   families.add("etcd_up", "1 if a helper could write to etcd.", "", services && services->etcd_error.empty());
   families.add("store_up", "1 if a helper could write to the store.", "",
                services && services->store_error.empty());
+  for (const ShardHealth& shard : shards_of(board.survey().reports, services)) {
+    const std::string_view cause = shard.trouble.empty() ? "" : cause_name(shard.trouble.cause);
+    families.add("shard_up", "1 if the shard takes packs, and in time.",
+                 label("shard", std::to_string(shard.shard)) + ',' + label("cause", cause),
+                 shard.trouble.empty());
+  }
   add_helpers(families, board.survey());
   add_bearing(families, bearing_of(board.survey().pool, board.survey().reports));
   add_users(families, usage);

@@ -120,7 +120,7 @@ std::string pool_json(const Board& board) {
   Json json{{"error", board.error()},           {"alerts", board.alerts()},
             {"samples", std::move(samples)},    {"helpers", helpers_json(board)},
             {"run_count", board.runs().size()}, {"runs", runs_json(board)}};
-  json.update(services_json(board.services()));
+  json.update(services_json(board.services(), board.survey().reports));
   json.update(bearing_json(bearing_of(board.survey().pool, board.survey().reports)));
   json["services_checked"] = board.services().has_value();
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);

@@ -7,6 +7,7 @@
 #include "common/protocol/keep_open.hpp"
 #include "rank/client/effort.hpp"
 #include "rank/client/history.hpp"
+#include "rank/client/open_step.hpp"
 #include "rank/client/seat_order.hpp"
 
 namespace tp {
@@ -21,6 +22,7 @@ struct RunState {
   std::set<BlockKey> put_off;             // Staged once, and left for the next attempt to commit.
   Joined joined;
   SeatOrder seats;
+  std::unique_ptr<OpenStepTeller> open_step;  // Only for the first writer.
 
   [[nodiscard]] bool is_ending(const OutgoingBlock& block) const {
     return declaration.writers > 0 && tp::is_ending(block.slot);
@@ -114,8 +116,16 @@ class Session::State {
     RunState& run = runs_.at(handle);
     recent_.note_use(run.declaration.id);
     if (run.declaration.writers == 0) return send_for_vote(run, std::move(block), called);
+    if (run.open_step) run.open_step->note_sent(block.step, run.is_ending(block));
     if (run.is_ending(block)) return send_ending(run, std::move(block), called);
     return send_earlier_part(run, std::move(block), called);
+  }
+
+  void note_begun(RunHandle handle, StepIndex step, int64_t number) {
+    RunState& run = runs_.at(handle);
+    const auto tell = [this, &run](const StepBegun& begun) { return ask_about(run, begun, kMemory); };
+    if (!run.open_step) run.open_step = std::make_unique<OpenStepTeller>(loop_, tell);
+    run.open_step->note_begun({run.declaration.id, step, number});
   }
 
  private:
@@ -434,6 +444,10 @@ bool Session::is_unproved(RunHandle run) const { return state_->is_unproved(run)
 void Session::find_step(RunHandle run, uint32_t seat, std::optional<int64_t> number, Duration timeout,
                         std::function<void(Result<SeatPlace>)> done, std::optional<SeatPlace> presumed) {
   state_->start(state_->find_step(run, seat, number, presumed, timeout), std::move(done));
+}
+
+void Session::note_begun(RunHandle run, StepIndex step, int64_t number) {
+  state_->note_begun(run, step, number);
 }
 
 void Session::send(RunHandle run, OutgoingBlock block, Instant called,

@@ -58,6 +58,9 @@ class Session {
                  std::function<void(Result<SeatPlace>)> done,
                  std::optional<SeatPlace> presumed = std::nullopt);
 
+  // For the first writer of a run of whole steps. If the step stays open, operators get to see it.
+  void note_begun(RunHandle run, StepIndex step, int64_t number);
+
   // One attempt, answered within 2 s of `called` (the moment that the user's call began). Errors are
   // permanent: kInvalid, kConflict or kClosed. After kBusy or kInDoubt, the same call may be made again at
   // once: the block keeps its place. No borrowed buffer from block.values is read after `done`. Several sends

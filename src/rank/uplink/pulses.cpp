@@ -1,6 +1,6 @@
 #include "rank/uplink/pulses.hpp"
 
-#include "common/protocol/tuning.hpp"
+#include "common/protocol/full_links.hpp"
 
 namespace tp {
 namespace {
@@ -11,8 +11,11 @@ constexpr int kGapsForAnAnswer = 16;
 constexpr Duration kLongestGapOfPulses = 2 * kPulsePeriod;  // Any longer, and a sender seems silent.
 
 // A block that is tried again and again passes through other states, which are not why it waits.
-std::string commonest(const std::deque<std::string>& causes) {
-  const auto count = [&](const std::string& cause) { return std::ranges::count(causes, cause); };
+Trouble commonest(const std::deque<Trouble>& causes) {
+  const auto count = [&](const Trouble& one) {
+    return std::pair(std::ranges::count(causes, one.cause, &Trouble::cause),
+                     std::ranges::count(causes, one.words, &Trouble::words));
+  };
   return *std::ranges::max_element(causes, {}, count);
 }
 
@@ -48,16 +51,18 @@ void Pulses::take_waits() {
     std::ranges::stable_partition(waits, is_waiting);
     waits.resize(Pulse::kMostRuns);
   }
-  std::map<RunId, std::deque<std::string>> before = std::exchange(causes_, {});
+  std::map<RunId, std::deque<Trouble>> before = std::exchange(causes_, {});
   for (RunWait& wait : waits) {
     if (wait.waited_ms * 1ms < kLeastWait) {
       wait = {std::move(wait.run), 0, {}};
       continue;
     }
-    std::deque<std::string>& causes = causes_[wait.run] = std::move(before[wait.run]);
-    causes.push_back(std::move(wait.cause));
+    std::deque<Trouble>& causes = causes_[wait.run] = std::move(before[wait.run]);
+    causes.push_back({wait.kind, std::move(wait.cause)});
     if (causes.size() > kLooksForACause) causes.pop_front();
-    wait.cause = commonest(causes);
+    Trouble usual = commonest(causes);
+    wait.cause = std::move(usual.words);
+    wait.kind = usual.cause;
   }
   const auto gist = [](const RunWait& wait) { return std::pair(wait.run, is_waiting(wait)); };
   has_news_ = has_news_ || !std::ranges::equal(waits, pulse_.runs, {}, gist, gist);
@@ -73,7 +78,7 @@ Task<> Pulses::keep_telling() {
         const Told told = told_[to] = {peers_.link(to), ++pulse_.serial};
         rpc_.call(told.link, pulse_, {.patience = kMemory},
                   [this, alive = std::weak_ptr(alive_), to, told, now](const Result<PulseAnswer>& answer) {
-                    if (answer && !alive.expired()) on_answer(to, told.serial, loop_.now() - now);
+                    if (answer && !alive.expired()) on_answer(to, told.serial, loop_.now() - now, *answer);
                   });
       }
     }
@@ -103,8 +108,10 @@ Address Pulses::choose_helper() {
   return routes_.is_in_view(home_) ? tried_.emplace_back(home_) : Address();
 }
 
-void Pulses::on_answer(const Address& from, uint64_t serial, Duration took) {
+void Pulses::on_answer(const Address& from, uint64_t serial, Duration took, const PulseAnswer& answer) {
   if (serial < answered_) return;
+  full_link_ = answer.queue_ms ? find_full_link(took - rpc_.round_trip(), *answer.queue_ms * 1ms) : Trouble();
+  full_link_until_ = loop_.now() + kMemory;
   least_gap_ = std::min(kGapsForAnAnswer * took, kLongestGapOfPulses);
   answered_ = serial;
   home_ = from;

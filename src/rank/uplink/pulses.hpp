@@ -26,6 +26,8 @@ class Pulses {
 
   // Call it when a run comes into use, every kBeat while any rank waits, and once afterwards.
   void look();
+  // Whose link is full, if the last answer has shown that.
+  [[nodiscard]] Trouble full_link() const { return loop_.now() < full_link_until_ ? full_link_ : Trouble(); }
 
  private:
   struct Told {
@@ -37,7 +39,7 @@ class Pulses {
   Task<> keep_telling();
   [[nodiscard]] Duration gap_while_waiting() const;
   [[nodiscard]] Address choose_helper();
-  void on_answer(const Address& from, uint64_t serial, Duration took);
+  void on_answer(const Address& from, uint64_t serial, Duration took, const PulseAnswer& answer);
 
   Loop& loop_;
   Rpc& rpc_;
@@ -46,13 +48,15 @@ class Pulses {
   Hooks hooks_;
   bool has_neighbours_;  // As in Placer.
   Pulse pulse_;
-  std::map<RunId, std::deque<std::string>> causes_;  // At the last few looks.
+  std::map<RunId, std::deque<Trouble>> causes_;  // At the last few looks.
   std::map<Address, Told> told_;
   std::vector<Address> tried_;  // Since the last answer.
   Address home_;                // That gave it.
   uint64_t answered_ = 0;
   Duration least_gap_{0};  // Between two pulses. It grows with the time that helpers take to answer.
   bool has_news_ = false;  // A run or a wait has come or gone.
+  Trouble full_link_;
+  Instant full_link_until_ = Instant::min();
   Bell changed_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   Scope scope_;

@@ -1,0 +1,27 @@
+// Blocks that nobody refuses may still crawl, and the remedy depends on whose link is full: more helpers
+// cannot widen the ranks'. A sender's round trip to a helper crosses both links, and that helper's to its
+// fellows only the pool's. No I/O.
+#pragma once
+
+#include "common/protocol/cause.hpp"
+#include "common/protocol/tuning.hpp"
+
+namespace tp {
+
+// On a full link, sound helpers seem late too.
+constexpr bool may_be_a_full_link(WaitCause cause) {
+  return cause == WaitCause::kInTransit || cause == WaitCause::kHelperFault ||
+         cause == WaitCause::kRanksLink || cause == WaitCause::kHelpersLinks;
+}
+
+// From the time that packets queue on those two ways. Empty unless that points at one side.
+inline Trouble find_full_link(Duration to_helper, Duration among_helpers) {
+  if (among_helpers < kQueueSlack / 2)
+    return to_helper < kQueueSlack ? Trouble()
+                                   : Trouble{WaitCause::kRanksLink, "the link of the ranks' machine is full"};
+  return kLateFactor * among_helpers < to_helper
+             ? Trouble()
+             : Trouble{WaitCause::kHelpersLinks, "the helpers' own links are full"};
+}
+
+}  // namespace tp
