@@ -103,7 +103,9 @@ class HolderPool {
     }
     for (const size_t number : of_parity) {
       stripe.parity = parities.row(stripe.row);
-      holders[number].depot.hold(stripe, [](const Result<>& synced) { EXPECT_TRUE(synced); });
+      holders[number].depot.hold(
+          stripe, [](const Result<>& synced) { EXPECT_TRUE(synced); }, {}, Depot::Room::kWithinLimit,
+          senders[incarnation(number)]);
       wait(20ms);
       if (tells_fellows) holders[number].depot.placed(step, keys, incarnations(of_parity), of_parity.size());
       ++stripe.row;
@@ -131,6 +133,7 @@ class HolderPool {
     destroy(number);
   }
 
+  [[nodiscard]] const Record& record(Slot slot) const { return records_[slot]; }
   [[nodiscard]] RecordKey key(Slot slot) const { return version_of(records_[slot].header).key; }
 
   void end_lease(size_t number) { announce({{keys::alive(incarnation(number)), {}}}); }
@@ -215,6 +218,7 @@ class HolderPool {
   StepName step{{"sim", "0"}, 0};  // Of new blocks, and of those that are flushed or looked for in the store.
   std::deque<Holder> holders;
   std::list<sim::Undo> outage;
+  std::map<Incarnation, LinkId> senders;  // On which each helper's stripes are said to come.
 
  private:
   const Record& new_record(size_t bytes) {
@@ -244,7 +248,8 @@ class HolderPool {
   void hold(size_t number, const Record& record, const std::vector<size_t>& all, size_t parities = 0) {
     holders[number].depot.hold({record}, [](const Result<>& synced) { EXPECT_TRUE(synced); });
     wait(20ms);
-    holders[number].depot.placed(step, {version_of(record.header).key}, incarnations(all), parities);
+    holders[number].depot.placed(step, {version_of(record.header).key}, incarnations(all), parities,
+                                 senders[incarnation(number)]);
   }
 
   void announce(const std::vector<KvChange>& changes) {

@@ -73,6 +73,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kLostDomain, "--lost-domain", "A failure domain goes in a burst that the helpers' links limit"},
     {Plot::kPeak, "--peak",
      "The same in a burst of 9 s, and in a pool that lacks that domain from the start"},
+    {Plot::kResends, "--resends", "Senders replace what helpers lose in a burst, or fail to, and more go"},
     {Plot::kMendedDisk, "--mended-disk", "A helper fails just after another's disk has recovered"},
 });
 
@@ -91,6 +92,7 @@ struct Options {
 std::span<const char* const> required_paths(const Options& options) {
   if (options.plot == Plot::kLostStripe) return kRarePathsOfALostStripe;
   if (options.plot == Plot::kSlowMount) return kRarePathsOfASlowMount;
+  if (options.plot == Plot::kResends) return kRarePathsOfResends;
   if (options.failures > 1) return kRarePathsOfTwo;
   return kRarePaths;
 }

@@ -49,6 +49,11 @@ constexpr std::array kRarePathsOfTwo{"fault_holders_lost", "parity_fetched",    
 
 // Of --lost-stripe. Plain seeds take it too seldom to be sure of it.
 constexpr std::array kRarePathsOfALostStripe{"record_rebuilt_in_store"};
+// Of --resends.
+constexpr std::array kRarePathsOfResends{"record_resent",           "parity_resent",
+                                         "sender_could_not_resend", "sender_left_in_its_turn",
+                                         "senders_turn_ran_out",    "flush_passed_to_successor",
+                                         "record_rebuilt"};
 // Of --slow-mount, likewise.
 constexpr std::array kRarePathsOfASlowMount{"slow_assembler_yielded"};
 

@@ -14,6 +14,7 @@
 #include "ill_shards.hpp"
 #include "lost_holders.hpp"
 #include "lost_stripe.hpp"
+#include "resends.hpp"
 #include "restores.hpp"
 #include "shared_faults.hpp"
 #include "slow_mount.hpp"
@@ -187,7 +188,8 @@ std::optional<Regime> regime_of(Plot plot) {
   if (plot == Plot::kPlain || plot == Plot::kCrowded || plot == Plot::kStriped || plot == Plot::kWhole)
     return std::nullopt;
   return plot == Plot::kLostStripe || plot == Plot::kFullStore || plot == Plot::kRivals ||
-                 plot == Plot::kForgotten || plot == Plot::kDuels || plot == Plot::kSwings
+                 plot == Plot::kForgotten || plot == Plot::kDuels || plot == Plot::kSwings ||
+                 plot == Plot::kResends
              ? Regime::kChaos
              : Regime::kOneFaultyHelper;
 }
@@ -219,6 +221,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kStarvedRanks) return play_starved_ranks(scene);
   if (plot == Plot::kStarvedPool) return play_starved_pool(scene);
   if (plot == Plot::kLostDomain) return play_lost_domain(scene);
+  if (plot == Plot::kResends) return play_resends(scene);
   if (plot == Plot::kMendedDisk) return play_mended_disk(scene);
   return play(scene, aim, plot);
 }

@@ -24,8 +24,8 @@ Placer::Ticket Placer::place(Piece piece, std::function<void(PieceReceipts)> don
   held_bytes_ += job.size = total_size(job.piece.bytes);
   job.receipts.resize(job.piece.keys.size());
   job.began = loop_.now();
-  job.counted =
-      job.piece.from_helper || job.piece.is_urgent || job.piece.first_copy || !job.piece.parity_of.empty();
+  job.counted = job.piece.from_helper || job.piece.is_urgent || job.piece.is_resent || job.piece.first_copy ||
+                !job.piece.parity_of.empty();
   if (const std::optional<Piece::Held>& first = job.piece.first_copy) {
     job.receipts = {Receipts{first->receipt}};
     job.holders = job.piece.taken = {first->holder};
@@ -208,12 +208,20 @@ Flight Placer::flight_for(const Job& job) {
   return flight;
 }
 
+// A new record would rather have copies than wait for a helper that has been late. But what takes the place
+// of a resend costs the links several times as much.
+bool Placer::lacks_a_place(const Job& job, const std::optional<ViewEntry>& best) const {
+  if (!best) return true;
+  const bool rests = routes_.is_resting(best->address, loop_.now());
+  return job.piece.is_resent ? rests && job.failures > 0 : rests || loop_.now() > job.piece.stripe->deadline;
+}
+
 void Placer::start_copy(Job& job) {
   Piece& piece = job.piece;
   const Instant now = loop_.now();
   const bool apart = keeps_apart(piece);
   const std::optional<ViewEntry> to = choose(job);
-  if (piece.stripe && (!to || now > piece.stripe->deadline || routes_.is_resting(to->address, now))) {
+  if (piece.stripe && lacks_a_place(job, to)) {
     job.has_no_place = true;
     job.not_before = Instant::max();
     return wake_at(now);

@@ -46,6 +46,7 @@ struct Piece {
   Receipts parity_of;  // These three as in OfferPiece.
   uint64_t parity_checksum = 0;
   uint32_t parity_row = 0;
+  bool is_resent = false;  // In the place of a part that its stripe has lost. Its caller sets the deadline.
   // For a record whose stripe has come to nothing.
   struct Held {
     ViewEntry holder;
@@ -53,6 +54,8 @@ struct Piece {
   };
   std::optional<Held> first_copy;
 };
+
+struct PlacedStripe;
 
 // For each block. One that arrives damaged may have been so at its rank, so it fails alone, and the rank
 // tries again. For a helper's own records an error is permanent.
@@ -66,6 +69,7 @@ class Placer {
     std::function<void()> on_failure;                      // The view may be stale.
     std::function<void(const RunId&)> on_unknown_run;
     std::function<void(const Address&)> on_dark;  // Optional. Its machine does not answer.
+    std::function<void(PlacedStripe)> on_stripe;  // Optional.
   };
   // The piece is given up, with no callback, when the last copy of this goes. That must precede the Placer.
   using Ticket = std::shared_ptr<void>;
@@ -81,6 +85,7 @@ class Placer {
   [[nodiscard]] Ticket place(Piece piece, std::function<void(PieceReceipts)> done,
                              std::function<void()> on_headway = {});
   void tell(const ViewEntry& holder, const Placed& notice) { rpc_.tell(peers_.link(holder.address), notice); }
+  [[nodiscard]] const Hooks& hooks() const { return hooks_; }
   // Call it when the routes have a new view.
   void note_view();
   // True if a new piece of this run would leave at once.
@@ -159,6 +164,7 @@ class Placer {
   [[nodiscard]] size_t copies_for(const Piece& piece) const;
   [[nodiscard]] bool keeps_apart(const Piece& piece) const;
   [[nodiscard]] std::optional<ViewEntry> choose(Job& job);
+  [[nodiscard]] bool lacks_a_place(const Job& job, const std::optional<ViewEntry>& best) const;
   [[nodiscard]] Flight flight_for(const Job& job);
   void start_copy(Job& job);
   void send_parts();

@@ -5,6 +5,54 @@
 
 namespace tp {
 
+std::vector<Piece> parities_of(std::span<const Piece> records, size_t rows) {
+  if (records.size() < kLeastStripeRecords) return {};
+  const Piece& first = records.front();
+  Piece parity{
+      .run = first.run, .step = first.step, .since = first.since, .bytes_behind = first.bytes_behind};
+  parity.copies = 1;
+  Buffers bodies;
+  for (const Piece& piece : records) {
+    const Buffer& record = piece.bytes.front();
+    const size_t head =
+        envelope_size(FileKind::kRecord, record.span()).value();  // Its holder has checked it.
+    parity.keys.push_back(piece.keys.front());
+    parity.parity_of.push_back(piece.first_copy->receipt);
+    parity.records.push_back(head);
+    parity.bytes.push_back(record.slice(0, head));
+    bodies.push_back(record.slice(head, record.size() - head));
+  }
+  std::vector<Piece> pieces(rows, parity);
+  Parities sums(std::ranges::max(bodies, {}, &Buffer::size).size(), pieces.size());
+  for (size_t position = 0; position < bodies.size(); ++position) sums.add(position, {bodies[position]});
+  for (uint32_t row = 0; Piece & piece : pieces) {
+    const Buffer& sum = piece.bytes.emplace_back(sums.row(row));
+    piece.records.push_back(sum.size());
+    piece.parity_checksum = checksum(sum.span());
+    piece.parity_row = row++;
+  }
+  return pieces;
+}
+
+Piece::Held& PlacedStripe::part(size_t position) {
+  return position < records.size() ? *records[position].first_copy : parities.at(position - records.size());
+}
+
+void PlacedStripe::tell_holder(Placer& placer, size_t record) const {
+  const auto& [holder, receipt] = *records[record].first_copy;
+  Placed notice{step(), records[record].keys, {receipt.holder}, static_cast<uint32_t>(parities.size())};
+  for (const Piece::Held& parity : parities) notice.holders.push_back(parity.receipt.holder);
+  placer.tell(holder, notice);
+}
+
+void PlacedStripe::tell_holders_of_parities(Placer& placer) const {
+  if (parities.size() == 1) return;
+  Placed notice{step(), {}, {}, static_cast<uint32_t>(parities.size())};
+  for (const Piece& record : records) notice.keys.push_back(record.keys.front());
+  for (const Piece::Held& parity : parities) notice.holders.push_back(parity.receipt.holder);
+  for (const Piece::Held& parity : parities) placer.tell(parity.holder, notice);
+}
+
 Striping::Striping(Loop& loop, Placer& placer)
     : loop_(loop), placer_(placer), width_(placer.stripe_width()) {}
 
@@ -40,7 +88,7 @@ void Striping::close() {
 }
 
 void Striping::on_first_copy(Member& member, const Result<Receipts>& receipts) {
-  if (receipts && !receipts->empty()) {
+  if (has_a_receipt(receipts)) {
     member.piece.first_copy = {holders_->holders.at(receipts->front().disk), receipts->front()};
     synced_.push_back(&member);
   }
@@ -54,67 +102,41 @@ Task<> Striping::protect() {
     if (!member.piece.first_copy) mirror(member);
   }
   std::vector<Inbox<PieceReceipts>> placing;
-  for (Piece& parity : parities())
+  for (Piece& parity : parities_of(synced_pieces(), placer_.failures())) {
+    parity.stripe = holders_;
     tickets_.push_back(placer_.place(std::move(parity), placing.emplace_back(loop_).sink()));
+  }
   std::vector<PieceReceipts> rows;
   for (const Inbox<PieceReceipts>& placed : placing) {
     PieceReceipts row = co_await placed;
-    if (std::ranges::all_of(row, [](const Result<Receipts>& one) { return one && !one->empty(); }))
-      rows.push_back(std::move(row));
+    if (std::ranges::all_of(row, has_a_receipt)) rows.push_back(std::move(row));
   }
   // Their holders may have told of more failures to bear.
   if (rows.size() >= std::max(placing.size(), placer_.failures())) co_return answer(rows);
   for (Member* member : std::exchange(synced_, {})) mirror(*member);
 }
 
-void Striping::answer(const std::vector<PieceReceipts>& rows) {
-  const Piece& first = synced_.front()->piece;
-  Placed of_all{{first.run.id, first.step}, {}, {}, static_cast<uint32_t>(rows.size())};
-  for (const PieceReceipts& row : rows) of_all.holders.push_back(row.front()->front().holder);
-  for (Member* member : std::exchange(synced_, {})) {
-    Piece& piece = member->piece;
-    Receipts receipts{piece.first_copy->receipt};
-    for (const PieceReceipts& row : rows) receipts.push_back(row[of_all.keys.size()]->front());
-    Placed notice{of_all.step, piece.keys, {}, of_all.parities};
-    for (const Receipt& receipt : receipts) notice.holders.push_back(receipt.holder);
-    placer_.tell(piece.first_copy->holder, notice);
-    of_all.keys.push_back(piece.keys.front());
-    piece.bytes.clear();
-    member->answer.push(std::move(receipts));
-  }
-  if (rows.size() == 1) return;
-  for (const PieceReceipts& row : rows) placer_.tell(holders_->holders.at(row.front()->front().disk), of_all);
+std::vector<Piece> Striping::synced_pieces() const {
+  std::vector<Piece> pieces;
+  std::ranges::transform(synced_, std::back_inserter(pieces), &Member::piece);
+  return pieces;
 }
 
-std::vector<Piece> Striping::parities() const {
-  if (synced_.size() < kLeastStripeRecords) return {};
-  const Piece& first = synced_.front()->piece;
-  Piece parity{
-      .run = first.run, .step = first.step, .since = first.since, .bytes_behind = first.bytes_behind};
-  parity.copies = 1;
-  parity.stripe = holders_;
-  Buffers bodies;
-  for (const Member* member : synced_) {
-    const Piece& piece = member->piece;
-    const Buffer& record = piece.bytes.front();
-    const size_t head =
-        envelope_size(FileKind::kRecord, record.span()).value();  // Its holder has checked it.
-    parity.keys.push_back(piece.keys.front());
-    parity.parity_of.push_back(piece.first_copy->receipt);
-    parity.records.push_back(head);
-    parity.bytes.push_back(record.slice(0, head));
-    bodies.push_back(record.slice(head, record.size() - head));
+void Striping::answer(const std::vector<PieceReceipts>& rows) {
+  PlacedStripe stripe{synced_pieces(), {}, holders_};
+  for (const PieceReceipts& row : rows) {
+    const Receipt& receipt = row.front()->front();
+    stripe.parities.push_back({holders_->holders.at(receipt.disk), receipt});
   }
-  std::vector<Piece> pieces(placer_.failures(), parity);
-  Parities sums(std::ranges::max(bodies, {}, &Buffer::size).size(), pieces.size());
-  for (size_t position = 0; position < bodies.size(); ++position) sums.add(position, {bodies[position]});
-  for (uint32_t row = 0; Piece & piece : pieces) {
-    const Buffer& sum = piece.bytes.emplace_back(sums.row(row));
-    piece.records.push_back(sum.size());
-    piece.parity_checksum = checksum(sum.span());
-    piece.parity_row = row++;
+  for (size_t position = 0; Member * member : std::exchange(synced_, {})) {
+    Receipts receipts{member->piece.first_copy->receipt};
+    for (const PieceReceipts& row : rows) receipts.push_back(row[position]->front());
+    stripe.tell_holder(placer_, position++);
+    member->piece.bytes.clear();
+    member->answer.push(std::move(receipts));
   }
-  return pieces;
+  stripe.tell_holders_of_parities(placer_);
+  if (placer_.hooks().on_stripe) placer_.hooks().on_stripe(std::move(stripe));
 }
 
 void Striping::mirror(Member& member) {

@@ -12,6 +12,25 @@ namespace tp {
 // Parity is as long as the longest record, so only records of like sizes share it.
 constexpr bool are_alike(uint64_t size, uint64_t other) { return size <= 2 * other && other <= 2 * size; }
 
+inline bool has_a_receipt(const Result<Receipts>& block) { return block && !block->empty(); }
+
+// The first rows of parity, for pieces that are one record each and have their first copy.
+std::vector<Piece> parities_of(std::span<const Piece> records, size_t rows);
+
+// A stripe whose parts are all synced. They are numbered with the records first.
+struct PlacedStripe {
+  std::vector<Piece> records;
+  std::vector<Piece::Held> parities;  // By row.
+  std::shared_ptr<StripeHolders> holders;
+
+  [[nodiscard]] StepName step() const { return {records.front().run.id, records.front().step}; }
+  [[nodiscard]] size_t parts() const { return records.size() + parities.size(); }
+  [[nodiscard]] Piece::Held& part(size_t position);
+  // These two say who has the parities.
+  void tell_holder(Placer& placer, size_t record) const;
+  void tell_holders_of_parities(Placer& placer) const;
+};
+
 // Destroying it gives its pieces up. That must precede the Placer.
 class Striping {
  public:
@@ -39,7 +58,7 @@ class Striping {
 
   void on_first_copy(Member& member, const Result<Receipts>& receipts);
   Task<> protect();
-  [[nodiscard]] std::vector<Piece> parities() const;
+  [[nodiscard]] std::vector<Piece> synced_pieces() const;
   void answer(const std::vector<PieceReceipts>& rows);
   void mirror(Member& member);
 

@@ -21,14 +21,14 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
       scrubber_(node, journal_, holdings_, stripes_),
       unreadable_(node, holdings_, disk_watch_, write_back_),
       write_back_(node, journal_, holdings_, stripes_, late_files_, users, std::move(hooks.intake_load)),
-      watchlist_(node, holdings_, write_back_),
+      watchlist_(node, holdings_, write_back_, burst_),
       watch_(node, holdings_, write_back_, watchlist_, presence_),
       parity_watch_(node, holdings_, stripes_, presence_),
       take_over_(node, holdings_, stripes_, watchlist_),
-      repair_(node, holdings_, stripes_, presence_, watchlist_, take_over_, passing_on_,
+      repair_(node, holdings_, stripes_, presence_, watchlist_, take_over_, passing_on_, resends_,
               hooks.copy_elsewhere),
       rebuilder_(node, holdings_, stripes_, presence_, take_over_, write_back_.room(), write_back_.shards(),
-                 late_files_),
+                 late_files_, resends_),
       spares_(node, holdings_, stripes_, presence_, watch_, disk_watch_),
       reinforcer_(node, holdings_, stripes_, presence_, write_back_, hooks.copy_elsewhere,
                   std::bind_front(&Repair::is_busy, &repair_)) {
@@ -41,7 +41,7 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
   };
   holdings_.on_left = stripes_.on_left = std::bind_front(&Bequests::note_left, &bequests_);
   stripes_.on_doubt = [this] { repair_.wake(); };
-  passing_on_.on_order = [this] { repair_.wake(); };
+  passing_on_.on_order = resends_.on_turn_ended = [this] { repair_.wake(); };
   watchlist_.on_change = [this] {
     repair_.wake();
     surplus_.start();
@@ -126,6 +126,7 @@ void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done
   for (const Record& record : records) bytes += record.header.body_size();
   auto on_synced = admit(bytes, room, std::move(done));
   if (!on_synced) return;
+  if (!is_repair) burst_.note_piece(write_back_.intake_is_pressed(), node_.loop.now());
   const std::vector<HeldRef> added = holdings_.add(std::move(records), std::move(on_synced));
   for (const HeldRef& held : added) held->is_repair = is_repair;
   watch_.await_placing(added);
@@ -134,17 +135,21 @@ void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done
   if (holdings_.crowded()) write_back_.wake();
 }
 
-void Depot::hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners,
-                 Room room) {
+void Depot::hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners, Room room,
+                 LinkId sender) {
   auto on_synced = admit(stripe.parity.size(), room, std::move(done));
   if (!on_synced) return;
   node_.count("stripes_held");
-  stripes_.add(stripe, partners, std::move(on_synced));
+  if (sender != 0) {
+    burst_.note_piece(write_back_.intake_is_pressed(), node_.loop.now());
+    resends_.note_sender(sender);
+  }
+  stripes_.add(stripe, partners, sender, std::move(on_synced));
   if (holdings_.crowded()) write_back_.wake();
 }
 
 void Depot::placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders,
-                   size_t parities) {
+                   size_t parities, LinkId sender) {
   Holders partners = holders;
   if (holders.size() > kMaxHolders || std::erase(partners, node_.self.incarnation) == 0) return;
   if (parities > partners.size()) return stripes_.note_fellows(step, keys, partners);
@@ -156,7 +161,10 @@ void Depot::placed(const StepName& step, const std::vector<RecordKey>& keys, con
     const bool is_senders_word = held->partners.empty() && !held->is_repair;
     held->add_partners(with_copies);
     for (uint32_t row = 0; row < parities; ++row) held->add_parity(partners[with_copies.size() + row], row);
-    if (parities > 0) holdings_.count_as(*held, Holding::kStriped);
+    if (parities > 0) {
+      holdings_.count_as(*held, Holding::kStriped);
+      resends_.note_sender(held->sender = sender);
+    }
     if (is_senders_word) held->doubts_partners = false;
   }
   assign(step, records, holders.front());
@@ -194,7 +202,8 @@ bool Depot::can_vouch(Incarnation to, const Caller& caller) const {
 
 void Depot::on_flush(const Flush& request, const Caller& caller) {
   if (!can_answer(request.to, caller)) return;
-  if (request.need != Need::kAwaited || !rebuilder_.want(request)) return write_back_.flush(request, caller);
+  if (request.need != Need::kAwaited || !rebuilder_.is_needed_for(request))
+    return write_back_.flush(request, caller);
   node_.count("stripe_flushed_on_request");
   write_back_.start_flush(request);
   scope_.spawn(rebuild_and_flush(request, caller));

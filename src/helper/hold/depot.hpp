@@ -33,11 +33,11 @@ class Depot {
             bool is_repair = false);
   // The same for a stripe's parity, which `partners` have too.
   void hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners = {},
-            Room room = Room::kWithinLimit);
+            Room room = Room::kWithinLimit, LinkId sender = 0);
   // The sender's word on who has synced these records; the first packs. It may come twice, be wrong or never
   // come, so it decides only who writes them first. The caller checks that the sender may write to the run.
   void placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders,
-              size_t parities = 0);
+              size_t parities = 0, LinkId sender = 0);
   // Then senders should get no more room.
   [[nodiscard]] bool full() const { return holdings_.full(holdings_.owed_room()); }
   // Then other helpers get none either, for records that are saved already.
@@ -109,9 +109,11 @@ class Depot {
   Presence presence_{node_, bequests_};
   LateFiles late_files_{node_};
   WriteBack write_back_;
+  BurstWatch burst_;
   Watchlist watchlist_;
   PartnerWatch watch_;
   ParityWatch parity_watch_;
+  Resends resends_{node_, stripes_, presence_, watch_, burst_};
   TakeOver take_over_;
   PassingOn passing_on_{node_, holdings_, stripes_, presence_};
   Repair repair_;

@@ -31,6 +31,9 @@ struct Held {
   Instant exposed_since = Instant::max();
   Instant lacks_since = Instant::max();  // A copy.
   Attempts copying;
+  LinkId sender = 0;  // On which its stripe was placed.
+  SendersTurn turn;
+  bool awaits_a_copy = false;  // So it is not written at once, although it has lost a partner.
   Role role = Role::kUnplaced;
   Holding held_as = Holding::kCopy;
   bool stored = false;     // Why it is gone.

@@ -72,6 +72,7 @@ Task<> ParityWatch::ask(uint64_t disk, Identity helper, std::vector<Watched> rec
   const bool cannot_wait = drain_began_ && now - std::max(moved_, *drain_began_) > kPartnerPatience;
   for (size_t i = 0; i < records.size(); ++i) {
     const auto& [stripe, member] = records[i];
+    if (member->disk != disk) continue;  // It has a successor by now.
     if (!is_answered || !(*answer)[i].has_it) {
       stripes_.note(*stripe, *member, State::kMissing);
     } else {

@@ -82,7 +82,7 @@ void PartnerWatch::look_for_lost_partners() {
     }
     if (alone.empty()) continue;
     node_.count("record_packed_for_lost_partner", alone.size());
-    watchlist_.rescue(step, alone);
+    watchlist_.rescue_from_a_loss(step, alone);
   }
 }
 

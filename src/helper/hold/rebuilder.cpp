@@ -27,7 +27,8 @@ bool is_awaited(const HeldStripe& stripe) {
 }  // namespace
 
 Rebuilder::Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence,
-                     TakeOver& take_over, StoreRoom& room, ShardWatch& shards, LateFiles& late_files)
+                     TakeOver& take_over, StoreRoom& room, ShardWatch& shards, LateFiles& late_files,
+                     Resends& resends)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
@@ -36,6 +37,7 @@ Rebuilder::Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, Presence&
       room_(room),
       shards_(shards),
       late_files_(late_files),
+      resends_(resends),
       work_(node.loop),
       changed_(node.loop) {
   scope_.spawn(run());
@@ -46,20 +48,26 @@ void Rebuilder::wake() {
   changed_.notify();
 }
 
-bool Rebuilder::want(const Flush& request) {
-  bool any = false;
+std::vector<Member*> Rebuilder::members_for(const Flush& request) const {
+  std::vector<Member*> members;
   for (const StripeRef& stripe : stripes_.of(request.step)) {
     for (Member& member : stripe->members) {
-      if (member.is_safe() || !std::ranges::binary_search(request.slots, member.version.key.slot)) continue;
-      any = true;
-      member.awaited = true;
+      if (!member.is_safe() && std::ranges::binary_search(request.slots, member.version.key.slot))
+        members.push_back(&member);
     }
   }
-  if (any) work_.ring();
-  return any;
+  return members;
+}
+
+bool Rebuilder::want(const Flush& request) {
+  const std::vector<Member*> members = members_for(request);
+  for (Member* member : members) member->awaited = true;
+  if (!members.empty()) work_.ring();
+  return !members.empty();
 }
 
 Task<Result<>> Rebuilder::await(Flush request) {
+  co_await resends_.flush_successors(request);
   uint64_t rounds = good_rounds_;
   for (Instant deadline = node_.loop.now() + kRebuildLimit; want(request);) {
     if (std::exchange(rounds, good_rounds_) != good_rounds_) deadline = node_.loop.now() + kRebuildLimit;
@@ -101,7 +109,8 @@ std::vector<StripeRef> Rebuilder::due_stripes() const {
   // Records that are only overdue must not take the room that is kept for repairs.
   const bool is_short = holdings_.full() && !node_.draining();
   const auto is_ready = [&](const StripeRef& one) {
-    if (!one->storing.may_begin(node_.loop.now()) || !is_due(one)) return false;
+    if (!one->storing.may_begin(node_.loop.now()) || !is_due(one) || resends_.awaits_a_record(one))
+      return false;
     return is_awaited(*one) || (!one->rebuilding.is_under_way &&
                                 (!is_short || std::ranges::any_of(one->members, &Member::is_missing)));
   };

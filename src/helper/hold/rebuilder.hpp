@@ -2,6 +2,7 @@
 // and reads from there, so it goes at the store's pace. Protecting the records meanwhile is repair's job.
 #pragma once
 
+#include "helper/hold/resends.hpp"
 #include "helper/hold/take_over.hpp"
 
 namespace tp {
@@ -9,13 +10,13 @@ namespace tp {
 class Rebuilder {
  public:
   Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, TakeOver& take_over,
-            StoreRoom& room, ShardWatch& shards, LateFiles& late_files);
+            StoreRoom& room, ShardWatch& shards, LateFiles& late_files, Resends& resends);
 
   // Call it when the stripes have changed.
   void wake();
-  // Starts on the request's slots. False if no stripe is needed for any of them.
-  bool want(const Flush& request);
-  // Ends once that is so, or with the reason why not.
+  // False if no stripe is needed for any of the request's slots.
+  [[nodiscard]] bool is_needed_for(const Flush& request) const { return !members_for(request).empty(); }
+  // Sees to them, and ends once that is so, or with the reason why not.
   Task<Result<>> await(Flush request);
 
  private:
@@ -26,6 +27,8 @@ class Rebuilder {
     std::vector<StripeRef> stripes;
   };
 
+  [[nodiscard]] std::vector<HeldStripe::Member*> members_for(const Flush& request) const;
+  bool want(const Flush& request);
   Task<> run();
   [[nodiscard]] std::vector<StripeRef> due_stripes() const;
   [[nodiscard]] std::vector<Round> next_rounds() const;
@@ -43,6 +46,7 @@ class Rebuilder {
   StoreRoom& room_;
   ShardWatch& shards_;
   LateFiles& late_files_;
+  Resends& resends_;
   // What it last took beyond the limit for intake: for any step, and for an awaited one.
   std::array<std::vector<HeldRef>, 2> in_margin_;
   std::optional<Error> failure_;  // Of the last round.

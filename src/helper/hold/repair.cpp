@@ -17,7 +17,7 @@ bool Repair::Flow::has_room(Instant now) {
 }
 
 Repair::Repair(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, Watchlist& watchlist,
-               TakeOver& take_over, PassingOn& passing_on, CopyElsewhere copy)
+               TakeOver& take_over, PassingOn& passing_on, Resends& resends, CopyElsewhere copy)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
@@ -26,7 +26,7 @@ Repair::Repair(Node& node, Holdings& holdings, Stripes& stripes, Presence& prese
       take_over_(take_over),
       passing_on_(passing_on),
       copy_(std::move(copy)),
-      planner_(node, holdings, stripes, presence, passing_on),
+      planner_(node, holdings, stripes, presence, passing_on, resends),
       stripe_copier_(node, stripes, presence),
       work_(node.loop) {
   scope_.spawn(run());
@@ -56,6 +56,7 @@ void Repair::make_plan() {
   const std::set<StepName>& listed = watchlist_.steps();
   plan_ = planner_.plan(node_.draining() ? holdings_.steps() : std::vector(listed.begin(), listed.end()));
   plan_.has_more |= node_.draining();
+  for (const HeldRef& held : std::exchange(plan_.to_write, {})) watchlist_.write_after_all(held);
   planned_ = node_.loop.now();
   is_outdated_ = false;
   if (plan_.exposure.bytes == 0 && exposed_since <= planned_ - kWorthALogLine)

@@ -13,7 +13,7 @@ namespace tp {
 class Repair {
  public:
   Repair(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, Watchlist& watchlist,
-         TakeOver& take_over, PassingOn& passing_on, CopyElsewhere copy);
+         TakeOver& take_over, PassingOn& passing_on, Resends& resends, CopyElsewhere copy);
 
   // Call it when something may have lost its protection, or a drain has begun.
   void wake();

@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint64_t kJobBytes = uint64_t{4} << 20;  // It takes nothing further once it has so many.
 constexpr Duration kAnothersTurn = 1s;
+constexpr Duration kCopysTurn = kSendersTurn + kAnothersTurn;  // Then the store may be quicker.
 
 // The step's last job of that kind, or a new one. A stripe is copied by itself.
 RepairJob& job_for(std::deque<RepairJob>& jobs, Remedy remedy, const StepName& step, const Attempts& attempts,
@@ -74,8 +75,9 @@ void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
   }
   stripe->lacks_since = wanted.empty() ? Instant::max() : std::min(stripe->lacks_since, now);
   const bool is_anothers = falls_to_one_of(fellows, stripe->hash);
-  if (!wanted.empty() && stripe->rebuilding.may_begin(now) && holdings_.recovered() &&
-      !holdings_.disk_full() && (!is_anothers || now - stripe->lacks_since >= kAnothersTurn)) {
+  if (!wanted.empty() && !resends_.awaits_a_record(stripe) && stripe->rebuilding.may_begin(now) &&
+      holdings_.recovered() && !holdings_.disk_full() &&
+      (!is_anothers || now - stripe->lacks_since >= kAnothersTurn)) {
     RepairJob& job = job_for(plan.urgent, Remedy::kRebuild, stripe->step, stripe->rebuilding, is_anothers);
     job.stripes.push_back(stripe);
     job.memory +=
@@ -113,6 +115,10 @@ void RepairPlanner::add_record(RepairPlan& plan, const HeldRef& held) {
   const bool spreads = cover.lack == Cover::Lack::kDomain &&
                        (!held->leavers.empty() || presence_.is_there(held->packer) == false);
   if (!needs_a_copy && !spreads) return;
+  const bool has_no_copy_soon = spreads || held->copying.failures > 0 ||
+                                now - held->lacks_since >= kCopysTurn || !has_helpers_besides(cover.partners);
+  if (held->awaits_a_copy && has_no_copy_soon) plan.to_write.push_back(held);
+  if (lacks_a_copy && !held->is_repair && resends_.awaits_a_parity(held)) return;
   const bool is_anothers = needs_a_copy && falls_to_one_of(cover.partners, held->version.bytes);
   if (is_anothers && now - held->lacks_since < kAnothersTurn) return;
   if (!held->copying.may_begin(now) || !has_helpers_besides(cover.partners)) return;

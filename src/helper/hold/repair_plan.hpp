@@ -6,6 +6,7 @@
 
 #include "helper/hold/cover.hpp"
 #include "helper/hold/passing_on.hpp"
+#include "helper/hold/resends.hpp"
 
 namespace tp {
 
@@ -39,6 +40,7 @@ struct Exposed {
 struct RepairPlan {
   std::deque<RepairJob> urgent;
   std::deque<RepairJob> spreading;  // Apart, so that nothing urgent waits for a domain that takes no copies.
+  std::vector<HeldRef> to_write;    // They have waited for a copy in vain.
   Exposed exposure;
   size_t bears = 1;      // The fewest further failures that anything would survive, up to the pool's setting.
   uint64_t to_take = 0;  // The staging space that its rebuilding needs here.
@@ -49,8 +51,13 @@ struct RepairPlan {
 class RepairPlanner {
  public:
   RepairPlanner(Node& node, const Holdings& holdings, const Stripes& stripes, Presence& presence,
-                PassingOn& passing_on)
-      : node_(node), holdings_(holdings), stripes_(stripes), presence_(presence), passing_on_(passing_on) {}
+                PassingOn& passing_on, Resends& resends)
+      : node_(node),
+        holdings_(holdings),
+        stripes_(stripes),
+        presence_(presence),
+        passing_on_(passing_on),
+        resends_(resends) {}
 
   // For all stripes, and the records of `steps`, which are in order. It notes in each since when it has been
   // exposed.
@@ -76,6 +83,7 @@ class RepairPlanner {
   const Stripes& stripes_;
   Presence& presence_;
   PassingOn& passing_on_;
+  Resends& resends_;
 };
 
 }  // namespace tp

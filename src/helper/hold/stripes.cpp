@@ -32,7 +32,8 @@ StripeRef Stripes::find(const StepName& step, uint64_t hash, std::optional<uint3
   return nullptr;
 }
 
-void Stripes::add(const Stripe& stripe, const Holders& partners, std::function<void(Result<>)> done) {
+void Stripes::add(const Stripe& stripe, const Holders& partners, LinkId sender,
+                  std::function<void(Result<>)> done) {
   // A sender's may have the same records on other holders.
   if (const StripeRef held =
           partners.empty() ? nullptr : find(step_of(stripe), hash_of_records(stripe), stripe.row)) {
@@ -41,11 +42,11 @@ void Stripes::add(const Stripe& stripe, const Holders& partners, std::function<v
   }
   Buffers bytes = encode_stripe(stripe);
   const uint64_t size = total_size(bytes);
-  journal_.append(std::move(bytes),
-                  [this, head = Stripe{stripe.run, stripe.members, {}, stripe.row}, size, partners,
-                   done = std::move(done)](const Result<Journal::EntryId>& entry) {
-                    done(entry.map([&](Journal::EntryId synced) { insert(head, size, synced, partners); }));
-                  });
+  journal_.append(
+      std::move(bytes), [this, head = Stripe{stripe.run, stripe.members, {}, stripe.row}, size, partners,
+                         sender, done = std::move(done)](const Result<Journal::EntryId>& entry) {
+        done(entry.map([&](Journal::EntryId synced) { insert(head, size, synced, partners, sender); }));
+      });
 }
 
 void Stripes::recover(Journal::EntryId entry, const Buffer& bytes) {
@@ -56,11 +57,13 @@ void Stripes::recover(Journal::EntryId entry, const Buffer& bytes) {
   journal_.release(entry);
 }
 
-void Stripes::insert(const Stripe& head, uint64_t size, Journal::EntryId entry, const Holders& partners) {
+void Stripes::insert(const Stripe& head, uint64_t size, Journal::EntryId entry, const Holders& partners,
+                     LinkId sender) {
   const StepName step = step_of(head);
   const StripeRef held = std::make_shared<HeldStripe>(HeldStripe{step, {}, size, node_.loop.now(), entry});
   held->hash = hash_of_records(head);
   held->row = head.row;
+  held->sender = sender;
   for (const auto& [header, holder, disk] : head.members)
     held->members.push_back({version_of(header), header.body_size(), Incarnation{holder}, disk});
   if (const auto run = abandoned_.find(step.run); run != abandoned_.end()) {
@@ -78,7 +81,12 @@ Task<Result<Stripe>> Stripes::load(StripeRef held) {
   const Inbox<Result<Buffer>> read(node_.loop);
   journal_.read(*held->entry, read.sink());
   const Result<Buffer> bytes = co_await read;
-  co_return bytes.and_then(decode_stripe);
+  Result<Stripe> stripe = bytes.and_then(decode_stripe);
+  for (size_t i = 0; stripe && i < std::min(held->members.size(), stripe->members.size()); ++i) {
+    stripe->members[i].holder = static_cast<uint64_t>(held->members[i].holder);
+    stripe->members[i].disk = held->members[i].disk;
+  }
+  co_return stripe;
 }
 
 void Stripes::note_safe(const StepName& step, std::span<const RecordVersion> records, const Holders& heirs,
@@ -130,6 +138,15 @@ void Stripes::note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Mem
   held.storing.start_afresh();
   on_doubt();
   on_change();
+}
+
+void Stripes::note_successor(HeldStripe& held, HeldStripe::Member& member, const Identity& successor) const {
+  member.holder = successor.incarnation;
+  member.disk = disk_of(successor.id);
+  member.has_moved = true;
+  member.copies = 0;
+  note(held, member, HeldStripe::Member::State::kWithHolder);
+  if (!held.lacks_a_record()) held.stuck_since.reset();
 }
 
 void Stripes::note_check(const StripeRef& held, const Result<>& outcome) const {

@@ -13,6 +13,12 @@ namespace tp {
 // Keeps the latest few, and the latest last.
 void add_partners(Holders& partners, const Holders& others);
 
+// The time that a sender has to replace a part of its stripe: see helper/hold/resends.hpp.
+struct SendersTurn {
+  Incarnation lost{};  // The holder for which it was last asked.
+  Instant ends = Instant::min();
+};
+
 struct HeldStripe {
   struct Member {
     enum class State : uint8_t {
@@ -30,6 +36,8 @@ struct HeldStripe {
     bool awaited = false;     // By an assembler.
     bool may_return = false;  // It is safe by a repair, which can be undone: see helper/hold/spares.hpp.
     uint32_t copies = 0;      // Besides its holder's, as that has last said.
+    SendersTurn turn;
+    bool has_moved = false;  // Its holder is a successor, which the journal's entry does not name.
 
     [[nodiscard]] bool is_safe() const { return state == State::kSafe; }
     [[nodiscard]] bool is_missing() const { return state == State::kMissing; }
@@ -57,6 +65,7 @@ struct HeldStripe {
   Instant lacks_since = Instant::max();  // A record.
   std::optional<Instant> stuck_since;    // A record that is due can be neither fetched nor rebuilt.
   size_t failures_with_store = 0;
+  LinkId sender = 0;  // On which it came, unless from a helper or the disk.
 
   // Nothing protects its other records while one that is missing cannot be rebuilt.
   [[nodiscard]] bool is_broken() const { return stuck_since && lacks_a_record(); }
@@ -72,7 +81,7 @@ class Stripes {
       : node_(node), journal_(journal), room_(room) {}
 
   // Holds it once it is synced, unless it does already. `done` runs later.
-  void add(const Stripe& stripe, const Holders& partners, std::function<void(Result<>)> done);
+  void add(const Stripe& stripe, const Holders& partners, LinkId sender, std::function<void(Result<>)> done);
   // An entry that the journal had at the start.
   void recover(Journal::EntryId entry, const Buffer& bytes);
   // kCorrupt if it is damaged.
@@ -88,6 +97,9 @@ class Stripes {
   void note_check(const StripeRef& held, const Result<>& outcome) const;
   // Unless it is safe.
   void note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Member::State state) const;
+  // Only if that helper has said that it has the missing record, and is apart from the stripe's other
+  // holders.
+  void note_successor(HeldStripe& held, HeldStripe::Member& member, const Identity& successor) const;
   // Only if its records are safe, or it is in the store or on enough other disks.
   void drop(const StripeRef& held);
   void drop_as_published(const StripeRef& held);
@@ -112,7 +124,8 @@ class Stripes {
 
  private:
   [[nodiscard]] bool is_spent(const HeldStripe& held) const;
-  void insert(const Stripe& head, uint64_t size, Journal::EntryId entry, const Holders& partners = {});
+  void insert(const Stripe& head, uint64_t size, Journal::EntryId entry, const Holders& partners = {},
+              LinkId sender = 0);
 
   Node& node_;
   Journal& journal_;

@@ -134,7 +134,7 @@ void TakeOver::adopt(const StepName& step, std::span<const HeldRef> records) {
         holdings_.find(step, member.version)->add_parity(fellow, 1 - stripe->row);
     }
   }
-  watchlist_.rescue(step, records);
+  watchlist_.rescue_from_a_loss(step, records);
   stripes_.note_safe(step, versions);
 }
 

@@ -166,9 +166,10 @@ bool can_give(Witnesses& witnesses, Incarnation self, const Holdings& holdings, 
     const auto own = std::ranges::find(stripe->members, key, [](const auto& one) { return one.version.key; });
     if (own == stripe->members.end()) continue;
     is_needed = true;
-    if ((own->is_safe() && answers(self)) ||
-        std::ranges::count_if(stripe->members, is_away) <=
-            (stripe->is_unsound ? 0 : 1) + std::ranges::count_if(stripe->fellows, answers))
+    // Several fellows have the same row: one may have been replaced, and have come back.
+    const int parities =
+        (stripe->is_unsound ? 0 : 1) + (std::ranges::any_of(stripe->fellows, answers) ? 1 : 0);
+    if ((own->is_safe() && answers(self)) || std::ranges::count_if(stripe->members, is_away) <= parities)
       return true;
   }
   return !is_needed && records.empty() && !stripes.was_abandoned(step, key) && answers(self);

@@ -97,6 +97,7 @@ class History {
   uint32_t failures = 1;
   Cluster* cluster = nullptr;
   uint64_t least_striped_bytes = kLeastStripedBytes;  // For shared uplinks.
+  std::optional<uint64_t> memory_for_stripes;         // Likewise, in place of their own rule.
   std::map<RunId, RunFacts, ByName> runs;
   std::deque<Version> versions;  // By label.
   // Synced by a quorum under one ballot, or carried into an epoch that is decided.
