@@ -127,6 +127,20 @@ TEST_F(SendersTurnTest, ASuccessorThatLacksTheParityDoesNotCount) {
   for (const Slot slot : {0, 1, 2}) EXPECT_EQ(pool.domains_with(slot).size(), 2);
 }
 
+// A stripe that cannot be rebuilt is copied to any helper, also to the holder of one of its records.
+TEST(Repair, ARecordDoesNotCountOnAParityOnItsOwnDisk) {
+  HolderPool pool("abcde");
+  pool.hang_store();
+  pool.save_stripe({0, 1}, 2);
+  Stripe stripe = decode_stripe(pool.holders[2].disk.image().begin()->second.bytes).value();
+  pool.holders[0].depot.hold(stripe, [](const Result<>& synced) { EXPECT_TRUE(synced); },
+                             {pool.incarnation(2)});
+  pool.wait(5s);
+  pool.destroy(2);
+  pool.wait(2s);
+  EXPECT_EQ(pool.domains_with(0).size(), 2);
+}
+
 TEST(Repair, InABurstARecordThatLosesItsPartnerIsWrittenOnlyIfItGetsNoCopy) {
   for (const bool has_room : {true, false}) {
     HolderPool pool("abc");
@@ -135,7 +149,7 @@ TEST(Repair, InABurstARecordThatLosesItsPartnerIsWrittenOnlyIfItGetsNoCopy) {
     std::optional<sim::Undo> full;
     if (!has_room) full.emplace(pool.holders[2].site.full_disk.impose());
     pool.destroy(0);
-    pool.wait(3s);
+    pool.wait(has_room ? 1s : 3s);
     EXPECT_EQ(pool.domains_with(0), has_room ? "bc" : "");
     EXPECT_EQ(pool.unstored().empty(), !has_room);
   }

@@ -29,6 +29,8 @@ void Machine::start_uplink() {
   uplink_ =
       std::make_unique<Uplink>(life.process, life.to_ranks, life.to_pool,
                                seeds_for(*history_.cluster, life.process), history_.least_striped_bytes);
+  if (history_.memory_for_stripes)
+    uplink_->memory_for_stripes = [this] { return *history_.memory_for_stripes; };
 }
 
 void Machine::kill_uplink() {

@@ -224,9 +224,13 @@ void Depot::on_still_holding(const StillHolding& question, const Caller& caller)
     const HeldRef held = holdings_.find(step, version);
     StillHolding::Word& word = reply.emplace_back();
     if (!held || !held->is_on_disk()) continue;
-    by_step[step].emplace_back(held)->add_parity(question.from, row);
-    if (held->partners_with_copies().empty()) holdings_.count_as(*held, Holding::kStriped);
-    held->askers.at(row) = {question.from, stripe};
+    by_step[step].push_back(held);
+    // A stripe may have been copied here, and a parity on the record's own disk does not protect it.
+    if (question.from != node_.self.incarnation) {
+      held->add_parity(question.from, row);
+      if (held->partners_with_copies().empty()) holdings_.count_as(*held, Holding::kStriped);
+      held->askers.at(row) = {question.from, stripe};
+    }
     const Held::Asker& other = held->askers.at(1 - row);
     word = {true, static_cast<uint32_t>(held->partners_with_copies().size()),
             other.stripe == stripe ? other.helper : Incarnation{}};

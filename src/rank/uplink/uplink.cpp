@@ -5,6 +5,8 @@
 namespace tp {
 namespace {
 
+constexpr uint64_t kLeastMemoryForStripes = uint64_t{128} << 20;
+constexpr uint64_t kMemoryForARank = uint64_t{1} << 20;  // A block of 8 MiB, compressed.
 constexpr const char* kLedgerIsAsked = "the run's ledger has not answered yet";
 
 RunShape shape_of(const Declaration& declaration) { return {declaration.id, declaration.slot_count()}; }
@@ -35,7 +37,8 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
                .on_view = std::bind_front(&PoolCalls::heard_of_view, &calls_),
                .on_failure = std::bind_front(&PoolCalls::doubt_view, &calls_),
                .on_unknown_run = std::bind_front(&Uplink::reopen, this),
-               .on_dark = std::bind_front(&PoolCalls::note_dark, &calls_)},
+               .on_dark = std::bind_front(&PoolCalls::note_dark, &calls_),
+               .on_stripe = [this](PlacedStripe stripe) { kept_.keep(std::move(stripe)); }},
               is_private),
       waitlist_(loop, placer_, least_striped_bytes),
       prepares_(loop, calls_),
@@ -45,6 +48,10 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
                .some_run = std::bind_front(&Uplink::some_run, this),
                .on_no_helper = std::bind_front(&PoolCalls::doubt_view, &calls_)},
               is_private) {
+  // A private uplink's memory is its rank's.
+  memory_for_stripes = [this, is_private] {
+    return is_private ? 0 : std::max(kLeastMemoryForStripes, ranks_.size() * kMemoryForARank);
+  };
   calls_.on_view = [this] {
     placer_.note_view();
     waitlist_.note_view();
@@ -270,6 +277,7 @@ Task<Result<Saved>> Uplink::commit(Commit request, LinkId link) {
   const auto wait = committing_.emplace(run->id, loop_.now() - request.block.waited_ms * 1ms);
   Result<Saved> saved = co_await committing;
   committing_.erase(wait);
+  if (saved) kept_.note_published(run->id, saved->published);
   co_return saved;
 }
 
@@ -318,6 +326,9 @@ Task<> Uplink::pump() {
   for (;;) {
     co_await room_.until(waitlist_.next_pump());
     if (routes_.view().helpers.empty() && !by_age_.empty()) calls_.doubt_view();
+    const uint64_t memory = memory_for_stripes();
+    kept_.trim_to(memory - std::min(memory, waitlist_.held_bytes()));
+    kept_.pump();
     waitlist_.pump();
     // Timers wait until all calls have been read, which takes long in a crowd. Ranks must not take that for a
     // fault, and those whose calls are still unread wait too.

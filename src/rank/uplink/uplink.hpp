@@ -2,6 +2,7 @@
 // single one. It never has the only copy of anything, so it may die at any time. It does no I/O of its own.
 #pragma once
 
+#include "common/place/kept_stripes.hpp"
 #include "rank/uplink/arrivals.hpp"
 #include "rank/uplink/batches.hpp"
 #include "rank/uplink/keep_open.hpp"
@@ -24,6 +25,9 @@ class Uplink {
 
   // That its ranks have between them.
   std::function<size_t()> cores = [this] { return std::max<size_t>(ranks_.size(), 1); };
+  // Its blocks and the stripes that it keeps for repairs take at most so many bytes, unless the blocks alone
+  // do.
+  std::function<uint64_t()> memory_for_stripes;
 
  private:
   using DeclarationRef = std::shared_ptr<const Declaration>;
@@ -95,6 +99,7 @@ class Uplink {
   PoolCalls calls_;
   Opens opens_{loop_, calls_};
   Placer placer_;
+  KeptStripes kept_{loop_, to_pool_, placer_};
   Waitlist waitlist_;
   Arrivals arrivals_;
   Turns turns_{loop_, [this] { return kTurnsForACore * cores(); }};

@@ -62,6 +62,7 @@ class Waitlist {
   // True while ranks owe it so much that it asks only those that have just shown life.
   [[nodiscard]] bool is_wary() const { return is_wary_; }
   [[nodiscard]] bool awaits_bytes(const Block& block) const;
+  [[nodiscard]] uint64_t held_bytes() const;
 
   // True if the run has ranks enough here for a stripe, and one has yet to submit a block of the step.
   std::function<bool(const RunId&, StepIndex)> lacks_a_rank = [](const RunId&, StepIndex) { return false; };
@@ -106,7 +107,6 @@ class Waitlist {
   void enqueue(Block& block);
   void call_back(Block& block);
   void take_out(Run& run, Block& block);
-  [[nodiscard]] uint64_t held_bytes() const;
   [[nodiscard]] bool fits_own_room(const Block& block, uint64_t ahead) const;
   [[nodiscard]] bool has_lapsed(const Block& block) const;
   [[nodiscard]] std::map<LinkId, uint64_t> silent_ranks(const Run& run) const;
