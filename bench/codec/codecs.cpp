@@ -9,7 +9,7 @@ namespace {
 
 class TidepoolCodec final : public Codec {
  public:
-  TidepoolCodec(const Field& field, double error, CodecMode mode, bool shrinks)
+  TidepoolCodec(const Field& field, double error, CodecMode mode, std::optional<TightCoding> shrinks)
       : values_(field.values),
         settings_{.dtype = field.dtype, .mode = mode, .error = error, .fill_value = field.fill_value},
         chunks_(chunks_of({.extent = field.extent}, field.dtype)),
@@ -21,7 +21,7 @@ class TidepoolCodec final : public Codec {
       const Chunk& chunk = chunks_[i];
       encoded_[i] =
           encode_chunk(settings_, chunk.box.extent, values_.subspan(chunk.offset, chunk.size)).bytes;
-      if (shrinks_) encoded_[i] = shrink_chunk(settings_.dtype, chunk.box.extent, encoded_[i]);
+      if (shrinks_) encoded_[i] = shrink_chunk(settings_.dtype, chunk.box.extent, encoded_[i], *shrinks_);
     }
     return total_size(encoded_);
   }
@@ -40,7 +40,7 @@ class TidepoolCodec final : public Codec {
   CodecSettings settings_;
   std::vector<Chunk> chunks_;
   Buffers encoded_;
-  bool shrinks_;
+  std::optional<TightCoding> shrinks_;
 };
 
 class ZfpCodec final : public Codec {
@@ -89,7 +89,7 @@ class ZfpCodec final : public Codec {
 
 }  // namespace
 
-std::unique_ptr<Codec> tidepool_codec(const Field& field, double error, CodecMode mode, bool shrinks) {
+std::unique_ptr<Codec> tidepool_codec(const Field& field, double error, CodecMode mode, std::optional<TightCoding> shrinks) {
   return std::make_unique<TidepoolCodec>(field, error, mode, shrinks);
 }
 

@@ -11,7 +11,7 @@
 namespace tp::bench {
 namespace {
 
-constexpr std::array kCodecNames{"fast", "small", "lattice", "best", "zfp"};
+constexpr std::array kCodecNames{"fast", "small", "wave", "shrunk", "lattice", "best", "zfp"};
 constexpr size_t kZfp = kCodecNames.size() - 1;
 
 struct Options {
@@ -86,7 +86,9 @@ bool compare(const std::vector<Field>& fields, const Options& options) {
     const double error = options.error * (range.max - range.min);
     const std::array codecs{tidepool_codec(field, error, CodecMode::kFast),
                             tidepool_codec(field, error, CodecMode::kSmall),
-                            tidepool_codec(field, error, CodecMode::kFast, true),
+                            tidepool_codec(field, error, CodecMode::kWave),
+tidepool_codec(field, error, CodecMode::kFast, TightCoding::kWave),
+tidepool_codec(field, error, CodecMode::kFast, TightCoding::kLattice),
                             tidepool_codec(field, error, CodecMode::kBest), zfp_codec(field, error)};
     for (size_t i = 0; i < codecs.size(); ++i) {
       const Score one = score(*codecs[i], field, error, options.repeats);

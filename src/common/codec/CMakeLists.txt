@@ -6,4 +6,5 @@ target_link_libraries(tp_codec PRIVATE hwy::hwy PkgConfig::zstd)
 target_compile_definitions(tp_codec PRIVATE HWY_WANT_AVX3_DL)
 # These leave their plain loops to the compiler.
 set_source_files_properties(decode.cpp encode.cpp levels.cpp mask.cpp modelled.cpp plateau.cpp tokens.cpp
+  wave_chunk.cpp wave_history.cpp wave_tables.cpp wave_weights.cpp wide_codes.cpp
   PROPERTIES COMPILE_OPTIONS "-ftree-vectorize;-fno-math-errno")

@@ -15,6 +15,7 @@ static_assert(std::endian::native == std::endian::little, "the format is little-
 // A chunk has the version that brought its method.
 constexpr uint8_t kFormatVersion = 1;
 constexpr uint8_t kModelledVersion = 2;
+constexpr uint8_t kWaveVersion = 3;
 
 // A chunk without codes has only the version and the method.
 constexpr size_t kRawHeaderBytes = 2;
@@ -39,6 +40,11 @@ constexpr Strides kPatternStrides{{1}, 1};
 // The predictor has no 8-bit codes.
 template <class T>
 using IntegerCode = std::conditional_t<sizeof(T) <= 2, uint16_t, Bits<T>>;
+
+template <class T>
+void store_integers(std::span<const IntegerCode<T>> codes, std::byte* cells) {
+  for (size_t i = 0; i < codes.size(); ++i) store(cells + i * sizeof(T), static_cast<T>(codes[i]));
+}
 
 // Calls `use` with a zero of the type of the codes that `method` gives cells of type T.
 template <class T, class Use>

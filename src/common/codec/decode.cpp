@@ -35,7 +35,7 @@ bool decode_with(const ChunkHeader& header, const Extent& extent, PlaneReader& r
                  std::span<std::byte> values, bool skims) {
   const std::span codes(Workspace::of_this_thread().codes.as<IntegerCode<T>>(), header.cells);
   const auto to_values = [codes, cells = values.data()](size_t first, size_t count) {
-    for (size_t i = first; i < first + count; ++i) store(cells + i * sizeof(T), static_cast<T>(codes[i]));
+    store_integers<T>(codes.subspan(first, count), cells + first * sizeof(T));
   };
   return header.method == Method::kIntegers &&
          read_integers(reader, Strides::of(extent), codes, to_values, skims) && reader.at_end();
@@ -60,7 +60,7 @@ void repeat(std::span<const uint8_t> bytes, std::span<std::byte> values) {
 
 bool decode(Dtype dtype, const Extent& extent, std::span<const uint8_t> encoded, std::span<std::byte> values,
             bool skims) {
-  if (encoded[0] == kModelledVersion) return read_modelled(dtype, extent, encoded, values, skims);
+  if (encoded[0] != kFormatVersion) return read_modelled(dtype, extent, encoded, values, skims);
   const auto verbatim = encoded.subspan(kRawHeaderBytes);
   if (const Method method{encoded[1]}; method == Method::kRaw || method == Method::kUniform) {
     if (verbatim.size() != (method == Method::kRaw ? values.size() : size_of(dtype))) return false;
@@ -93,9 +93,9 @@ Result<> read_chunk(Dtype dtype, const Extent& extent, ByteSpan encoded, std::sp
   }
   const std::span bytes(cells_of<uint8_t>(encoded), encoded.size());
   if (bytes.size() < kRawHeaderBytes) return fail(Code::kCorrupt, "an encoded chunk is cut short");
-  if (bytes[0] < kFormatVersion || bytes[0] > kModelledVersion) {
+  if (bytes[0] < kFormatVersion || bytes[0] > kWaveVersion) {
     return fail(Code::kCorrupt, "a chunk has codec format {}, and this build reads formats up to {}",
-                bytes[0], kModelledVersion);
+                bytes[0], kWaveVersion);
   }
   const DefaultFloatMode float_mode;
   if (!decode(dtype, extent, bytes, values, skims))

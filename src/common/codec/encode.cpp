@@ -4,7 +4,8 @@
 #include "common/codec/escapes.hpp"
 #include "common/codec/levels.hpp"
 #include "common/codec/modelled.hpp"
-#include "common/codec/quantise.hpp"
+#include "common/codec/wave_chunk.hpp"
+#include "common/codec/wave_shape.hpp"
 
 namespace tp {
 namespace codec {
@@ -15,8 +16,9 @@ struct Attempt {
   size_t escapes = 0;
 };
 
+// Fills the workspace's arrays.
 template <class T, class Code>
-Attempt encode_as(const Quantiser<T>& quantiser, CodecMode mode, const Extent& extent, ByteSpan values) {
+ChunkHeader make_arrays(const Quantiser<T>& quantiser, CodecMode mode, const Extent& extent, ByteSpan values) {
   const Workspace& space = Workspace::of_this_thread();
   const std::span codes(space.codes.as<Code>(), cells_in(extent));
   quantise(quantiser, values, codes.data(), space.bitmap.as<uint64_t>());
@@ -24,21 +26,21 @@ Attempt encode_as(const Quantiser<T>& quantiser, CodecMode mode, const Extent& e
   auto* taken = space.patterns.as<Bits<T>>();
   const std::span patterns(taken, take_escapes(runs, values, codes.data(), taken));
 
-  const ChunkHeader header{.method = quantiser.method,
-                           .mode = mode,
-                           .shift = quantiser.shift,
-                           .runs = static_cast<uint32_t>(runs.size()),
-                           .step_bits = std::bit_cast<Bits<T>>(quantiser.step),
-                           .base = quantiser.base,
-                           .escapes = static_cast<uint32_t>(patterns.size()),
-                           .cells = static_cast<uint32_t>(codes.size())};
-  return {write_arrays<Code, Bits<T>>(header, extent), patterns.size()};
+  return {.method = quantiser.method,
+          .mode = mode,
+          .shift = quantiser.shift,
+          .runs = static_cast<uint32_t>(runs.size()),
+          .step_bits = std::bit_cast<Bits<T>>(quantiser.step),
+          .base = quantiser.base,
+          .escapes = static_cast<uint32_t>(patterns.size()),
+          .cells = static_cast<uint32_t>(codes.size())};
 }
 
 template <class T>
 Attempt encode_with(const Quantiser<T>& quantiser, CodecMode mode, const Extent& extent, ByteSpan values) {
   return with_code<T>(quantiser.method, [&]<class Code>(Code /*zero*/) {
-    return encode_as<T, Code>(quantiser, mode, extent, values);
+    const ChunkHeader header = make_arrays<T, Code>(quantiser, mode, extent, values);
+    return Attempt{write_arrays<Code, Bits<T>>(header, extent), header.escapes};
   });
 }
 
@@ -73,8 +75,32 @@ EncodedChunk encode_uniform(ByteSpan cell, size_t copies, T fill) {
 // `interpolated` may be empty. If it is well ahead of `small`, the lattice seldom beats it.
 Buffer best_of(Dtype dtype, const Extent& extent, const Buffer& small, const Buffer& interpolated) {
   if (!interpolated.empty() && interpolated.size() < small.size() / 4 * 3) return interpolated;
-  const Buffer shrunk = shrink_chunk(dtype, extent, small);
+  const Buffer shrunk = shrink_chunk(dtype, extent, small, TightCoding::kLattice);
   return !interpolated.empty() && interpolated.size() < shrunk.size() ? interpolated : shrunk;
+}
+
+// A bound near the spacing of the floats sends many valid cells to the escapes; lossless may then do better.
+template <class T>
+bool has_many_valid_escapes(size_t escapes, const Extent& extent, const Survey<T>& found) {
+  return escapes - (cells_in(extent) - found.valid) > found.valid / 8;
+}
+
+// Most chunks need no other coding on their way to the wave coding. Empty for the others.
+template <class T>
+Buffer straight_to_wave(const CodecSettings& settings, const Quantiser<T>& quantiser, const Survey<T>& found,
+                        const Extent& extent, ByteSpan values) {
+  if (quantiser.method != Method::kNarrowGrid || cells_in(extent) < kLeastWaveCells) return {};
+  const ChunkHeader header = make_arrays<T, uint16_t>(quantiser, CodecMode::kFast, extent, values);
+  if (has_many_valid_escapes(header.escapes, extent, found)) return {};
+  const Workspace& space = Workspace::of_this_thread();
+  const std::span decoded(space.decoded.as<std::byte>(), values.size());
+  values_of_arrays<uint16_t>(quantiser, {space.runs.as<uint32_t>(), header.runs}, header.escapes, decoded);
+  const Buffer wave = write_wave_chunk(settings.dtype, extent, header, decoded);
+  // In a chunk that is all but constant, the coders' states outweigh the cells.
+  constexpr size_t kMostlyStates = 512;
+  if (wave.size() > kMostlyStates) return wave.size() < values.size() ? wave : Buffer();
+  const ByteSpan small = encode_with(quantiser, CodecMode::kSmall, extent, values).bytes;
+  return small.size() < wave.size() ? Buffer::copy_of(small) : wave;
 }
 
 template <class T>
@@ -87,6 +113,10 @@ EncodedChunk encode_floats(const CodecSettings& settings, const Extent& extent, 
   EncodedChunk chunk{.stats = measure(values, fill, found)};
   const CodecMode mode = mode_for(settings.mode, extent);
   const Quantiser<T> quantiser = choose_quantiser(settings, fill, found);
+  if (settings.mode == CodecMode::kWave) {
+    chunk.bytes = straight_to_wave(settings, quantiser, found, extent, values);
+    if (!chunk.bytes.empty()) return chunk;
+  }
   const Attempt first = encode_with(quantiser, mode, extent, values);
   chunk.bytes = keep(first.bytes, values);
   Buffer interpolated;
@@ -94,15 +124,13 @@ EncodedChunk encode_floats(const CodecSettings& settings, const Extent& extent, 
     interpolated =
         write_interpolated_chunk(quantiser, found, extent, load<ChunkHeader>(first.bytes.data()), values);
 
-  // A bound near the spacing of the floats sends many valid cells to the escapes; lossless may then do
-  // better.
-  const size_t valid_escapes = first.escapes - (cells_in(extent) - found.valid);
-  if (valid_escapes > found.valid / 8) {
+  if (has_many_valid_escapes(first.escapes, extent, found)) {
     const Attempt exact = encode_with(lossless_quantiser(fill, found), mode, extent, values);
     if (exact.bytes.size() < chunk.bytes.size()) chunk.bytes = keep(exact.bytes, values);
   }
   if (settings.mode == CodecMode::kBest)
     chunk.bytes = best_of(settings.dtype, extent, chunk.bytes, interpolated);
+  if (settings.mode == CodecMode::kWave) chunk.bytes = shrink_chunk(settings.dtype, extent, chunk.bytes);
   return chunk;
 }
 
@@ -165,7 +193,8 @@ void count_half_filled(const CodecSettings& settings, ByteSpan values, Stats& st
   return with_scalar(settings.dtype, [&]<class T>(T /*zero*/) -> EncodedChunk {
     if constexpr (std::is_integral_v<T>) {
       const Buffer bytes = encode_integers<T>(mode_for(settings.mode, extent), extent, values);
-      return {settings.mode == CodecMode::kBest ? shrink_chunk(settings.dtype, extent, bytes) : bytes,
+      const TightCoding coding = settings.mode == CodecMode::kBest ? TightCoding::kLattice : TightCoding::kWave;
+      return {settings.mode > CodecMode::kSmall ? shrink_chunk(settings.dtype, extent, bytes, coding) : bytes,
               measure_levels(settings, extent, values)};
     } else {
       return encode_floats<T>(settings, extent, values);

@@ -4,7 +4,9 @@
 #include "common/codec/bit_planes.hpp"
 #include "common/codec/chunk_format.hpp"
 #include "common/codec/entropy.hpp"
+#include "common/codec/escapes.hpp"
 #include "common/codec/integers.hpp"
+#include "common/codec/quantise.hpp"
 
 namespace tp::codec {
 
@@ -32,6 +34,15 @@ ByteSpan write_arrays(const ChunkHeader& header, const Extent& extent) {
   uint8_t* end = header.mode == CodecMode::kSmall ? write(EntropyWriter({body, kMaxBodyBytes}), kSmallSearch)
                                                   : write(BitPlaneWriter(body), kFastSearch);
   return std::as_bytes(std::span(output, end));
+}
+
+// Decodes the workspace's codes and patterns. False if the runs do not fit.
+template <class Code, class T>
+bool values_of_arrays(const Quantiser<T>& quantiser, std::span<const uint32_t> runs, size_t escapes,
+                      std::span<std::byte> values) {
+  const Workspace& space = Workspace::of_this_thread();
+  dequantise(quantiser, space.codes.as<Code>(), values);
+  return restore_escapes<Bits<T>>(runs, {space.patterns.as<Bits<T>>(), escapes}, values);
 }
 
 // The escapes of a modelled chunk, as a chunk of one row of unsigned integers.

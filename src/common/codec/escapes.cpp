@@ -2,6 +2,7 @@
 #include "common/codec/escapes.hpp"
 
 #include <bit>
+#include <numeric>
 #include <tuple>
 
 #undef HWY_TARGET_INCLUDE
@@ -79,6 +80,34 @@ bool restore_escapes(std::span<const uint32_t> runs, std::span<const Pattern> pa
   return runs.size() % 2 == 0 && patterns.empty();
 }
 
+void find_code(std::span<const uint16_t> codes, uint16_t code, uint64_t* bitmap) {
+  const Tag<uint16_t> d;
+  for (size_t word = 0; word < divide_up(codes.size(), kWordCells); ++word) {
+    uint64_t found = 0;
+#pragma GCC unroll 4
+    for (size_t i = 0; i < kWordCells; i += hn::MaxLanes(d)) {
+      uint64_t bits = 0;
+      hn::StoreMaskBits(d, hn::Load(d, codes.data() + word * kWordCells + i) == hn::Set(d, code), reinterpret_cast<uint8_t*>(&bits));
+      found |= bits << i;
+    }
+    bitmap[word] = found;
+  }
+  if (const size_t rest = codes.size() % kWordCells; rest > 0) bitmap[codes.size() / kWordCells] &= (uint64_t{1} << rest) - 1;
+}
+
+void fill_runs(std::span<const uint32_t> runs, uint16_t code, uint16_t* codes) {
+  for (size_t run = 0; run < runs.size(); codes += runs[run] + runs[run + 1], run += 2)
+    fill_run(code, runs[run + 1], codes + runs[run]);
+}
+
+bool needs_16_bits(std::span<const uint16_t> codes) {
+  const Tag<uint16_t> d;
+  auto used = hn::Zero(d);
+  size_t i = 0;
+  for (; i + hn::Lanes(d) <= codes.size(); i += hn::Lanes(d)) used |= hn::Load(d, &codes[i]);
+  return std::accumulate(codes.begin() + i, codes.end(), or_of_lanes(used), std::bit_or()) > INT16_MAX;
+}
+
 auto takers() {
   return std::tuple(&take_escapes<uint32_t, uint16_t>, &take_escapes<uint32_t, uint32_t>,
                     &take_escapes<uint64_t, uint16_t>, &take_escapes<uint64_t, uint64_t>);
@@ -92,8 +121,21 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace tp::codec {
 
+HWY_EXPORT(find_code);
+HWY_EXPORT(fill_runs);
+HWY_EXPORT(needs_16_bits);
 HWY_EXPORT(takers);
 HWY_EXPORT(restorers);
+
+void find_code(std::span<const uint16_t> codes, uint16_t code, uint64_t* bitmap) {
+  HWY_DYNAMIC_DISPATCH(find_code)(codes, code, bitmap);
+}
+
+void fill_runs(std::span<const uint32_t> runs, uint16_t code, uint16_t* codes) {
+  HWY_DYNAMIC_DISPATCH(fill_runs)(runs, code, codes);
+}
+
+bool needs_16_bits(std::span<const uint16_t> codes) { return HWY_DYNAMIC_DISPATCH(needs_16_bits)(codes); }
 
 std::span<uint32_t> find_runs(const uint64_t* bitmap, size_t cells, uint32_t* runs) {
   size_t count = 0;

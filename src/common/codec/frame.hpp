@@ -1,4 +1,4 @@
-// The frame around a modelled chunk (docs/codec-format.md). Whatever it holds decodes to some values.
+// The frame around a modelled chunk (docs/codec-format.md). Whatever it holds is safe to decode.
 #pragma once
 
 #include <optional>
@@ -13,7 +13,7 @@ struct Frame {
   uint32_t hash = 0;
   uint32_t escapes = 0;
   std::span<const uint8_t> body;
-  // Only if there are escapes.
+  // Only if there are escapes. The wave coding has its mask in the body.
   std::span<const uint8_t> mask;
   ByteSpan patterns;
 };

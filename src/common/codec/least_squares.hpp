@@ -52,13 +52,13 @@ class Fit {
 
 // Calls `take(z, y, x, length)` for runs that are spread over a box.
 template <class Take>
-void sample_runs(const std::array<uint64_t, 3>& extent, Take take) {
+void sample_runs(const std::array<uint64_t, 3>& extent, Take take, double samples_per_root = 11) {
   const uint32_t in_row = divide_up(extent[2], kRunCells);
   const uint32_t length = divide_up(extent[2], in_row);
   const uint32_t rows = extent[1];
   const size_t runs = extent[0] * rows * in_row;
   // What too few samples lose goes with cells / samples, so the root shares them best among boxes.
-  const auto wanted = static_cast<size_t>(11 * std::sqrt(runs * length));
+  const auto wanted = static_cast<size_t>(samples_per_root * std::sqrt(runs * length));
   const size_t taken = std::min(runs, std::min(wanted, Fit::kMaxSamples) / length);
   const size_t spacing = (runs << 16) / std::max<size_t>(taken, 1);
   for (size_t i = 0; i < taken; ++i) {

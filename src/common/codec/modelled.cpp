@@ -6,9 +6,12 @@
 #include "common/codec/lattice.hpp"
 #include "common/codec/layout.hpp"
 #include "common/codec/mask.hpp"
+#include "common/codec/parameters.hpp"
 #include "common/codec/plateau.hpp"
 #include "common/codec/quantise.hpp"
 #include "common/codec/units.hpp"
+#include "common/codec/wave_chunk.hpp"
+#include "common/codec/wave_shape.hpp"
 
 namespace tp::codec {
 namespace {
@@ -61,18 +64,6 @@ void place_patterns(const Layout& layout, ByteSpan patterns, std::span<std::byte
   });
 }
 
-template <class T>
-void put_word(uint64_t word, BitWriter& bits) {
-  for (size_t done = 0; done < sizeof(T); done += 4) bits.put(word >> 8 * done, 32);
-}
-
-template <class T>
-Bits<T> get_word(BitReader& bits) {
-  uint64_t word = 0;
-  for (size_t done = 0; done < sizeof(T); done += 4) word |= uint64_t{bits.get(32)} << 8 * done;
-  return word;
-}
-
 // Makes escapes of the arranged codes' plateau, if they have one. Returns how many.
 template <class T>
 size_t escape_plateau(const Layout& layout, ByteSpan decoded) {
@@ -98,12 +89,7 @@ Buffer write_lattice_as(const ChunkHeader& header, const Layout& layout, ByteSpa
   auto* cells = model_memory().cells.as<uint32_t>();
   layout.arrange(codes.data(), cells);
   TokenWriter writer;
-  if constexpr (std::is_floating_point_v<T>) {
-    writer.bits().put(static_cast<uint8_t>(header.method), 2);
-    writer.bits().put(header.shift, 6);
-    put_word<T>(header.step_bits, writer.bits());
-    put_word<T>(header.base, writer.bits());
-  }
+  if constexpr (std::is_floating_point_v<T>) put_quantiser<T>(header, writer.bits());
   const uint8_t* mask = mask_of_runs(layout, header.runs);
   size_t escapes = header.escapes;
   if (std::is_floating_point_v<T> && escapes == 0) {
@@ -126,15 +112,12 @@ void read_lattice_as(const Frame& frame, const Layout& layout, const uint8_t* ma
       store(to + given * sizeof(T), static_cast<T>(extended[arranged]));
     });
   } else {
-    const ChunkHeader header{.method = static_cast<Method>(reader.bits().get(2)),
-                             .shift = std::min<uint8_t>(reader.bits().get(6), kMantissaBits<T>),
-                             .step_bits = get_word<T>(reader.bits()),
-                             .base = get_word<T>(reader.bits())};
+    const Quantiser<T> quantiser = get_quantiser<T>(reader.bits());
     read_lattice(layout.extent(), cells, mask, reader);
-    with_code<T>(header.method, [&]<class Code>(Code /*zero*/) {
+    with_code<T>(quantiser.method, [&]<class Code>(Code /*zero*/) {
       auto* codes = Workspace::of_this_thread().codes.as<Code>();
       layout.restore(extended, codes);
-      dequantise(quantiser_of<T>(header), codes, values);
+      dequantise(quantiser, codes, values);
     });
   }
 }
@@ -207,7 +190,8 @@ bool read_modelled(Dtype dtype, const Extent& extent, std::span<const uint8_t> c
   if (!frame || frame->cells != cells_in(extent) || components_of(dtype) > 1) return false;
   const bool floats = dtype == Dtype::kFloat32 || dtype == Dtype::kFloat64;
   const bool interpolated = floats && frame->method == Method::kInterpolated;
-  if (!interpolated && frame->method != Method::kLattice) return false;
+  const bool is_wave = frame->method == Method::kWave && frame->cells >= kLeastWaveCells;
+  if (!interpolated && !is_wave && frame->method != Method::kLattice) return false;
   const std::span patterns(Workspace::of_this_thread().patterns.as<std::byte>(),
                            frame->escapes * size_of(dtype));
   if (!patterns.empty()) {
@@ -218,6 +202,7 @@ bool read_modelled(Dtype dtype, const Extent& extent, std::span<const uint8_t> c
       return false;
   }
   if (skims) return true;
+  if (is_wave) return read_wave_chunk(dtype, extent, *frame, values) && hash_of_values(values) == frame->hash;
 
   const Layout layout(extent);
   auto* mask = patterns.empty() ? nullptr : model_memory().mask.as<uint8_t>();

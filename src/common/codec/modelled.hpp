@@ -1,4 +1,4 @@
-// Chunks of format 2, whose cells are coded by a model that is fitted to the chunk.
+// Chunks of formats 2 and 3, whose cells are coded by a model that is fitted to the chunk.
 #pragma once
 
 #include "common/codec/chunk_format.hpp"

@@ -11,4 +11,7 @@ namespace tp::codec {
 // cell.
 size_t mask_plateau(std::span<const uint32_t> codes, uint8_t* mask);
 
+// The same as runs (escapes.hpp), which are none if there is no plateau. `bitmap` is room to work in.
+std::span<uint32_t> plateau_runs(std::span<const uint16_t> codes, uint64_t* bitmap, uint32_t* runs);
+
 }  // namespace tp::codec

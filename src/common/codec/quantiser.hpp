@@ -17,6 +17,7 @@ enum class Method : uint8_t {
   kComponents = 6,    // No codes: a chunk for each component.
   kLattice = 7,       // The codes of another method, in the lattice coding.
   kInterpolated = 8,  // No codes: each cell is predicted from the decoded values around it.
+  kWave = 9,          // The codes of another method, in the wave coding.
 };
 
 // Which tests the cells on a grid need, given their survey. Each includes those before it.

@@ -1,6 +1,7 @@
 // Working memory that a thread keeps from call to call, because fresh pages are slow to touch.
 #pragma once
 
+#include <bit>
 #include <cstdlib>
 #include <memory>
 
@@ -35,6 +36,24 @@ class Scratch {
 
   std::unique_ptr<std::byte, Free> memory_;
   void* start_ = nullptr;
+};
+
+// For an array whose size has no simple limit. What it held is lost when it grows.
+class GrowingScratch {
+ public:
+  template <class T>
+  [[nodiscard]] T* as(size_t count) {
+    // NOLINTNEXTLINE(bugprone-sizeof-expression): T may be a pointer.
+    if (const size_t bytes = count * sizeof(T); bytes > bytes_) {
+      scratch_ = Scratch(std::bit_ceil(bytes));
+      bytes_ = std::bit_ceil(bytes);
+    }
+    return scratch_.as<T>();
+  }
+
+ private:
+  Scratch scratch_{0};
+  size_t bytes_ = 0;
 };
 
 }  // namespace tp::codec

@@ -1,10 +1,8 @@
 #include "common/codec/token_tables.hpp"
 
 #include <algorithm>
-#include <atomic>
 #include <bit>
 #include <cmath>
-#include <memory>
 #include <numeric>
 
 namespace tp::codec {
@@ -15,24 +13,11 @@ using SlotCounts = std::array<uint32_t, kTokens>;
 // 4, 5, 6, 7, 8, 10, 12...
 double quarter_octaves(int steps) { return std::ldexp(4 + steps % 4, steps / 4); }
 
-// The share of Student's t between 0 and x, which is algebraic if the degrees of freedom are even.
-double student_share(double x, int freedom) {
-  const double sine = x / std::sqrt(freedom + x * x);
-  double sum = 0;
-  double term = 0.5;
-  for (int j = 1; j <= freedom / 2; ++j) {
-    sum += term;
-    term = term * (1 - sine * sine) * (2 * j - 1) / (2 * j);
-  }
-  return sine * sum;
-}
-
 SlotCounts student_slots(Family family, Shape shape) {
-  constexpr std::array<int, Shape::kTails> kFreedoms{2, 4, 8, 32};
   const double scale = quarter_octaves(shape.scale) / 256;
   const auto below = [&](int64_t residual) {
     return student_share((static_cast<double>(residual) - 0.5 + family / 16.0) / scale,
-                         kFreedoms[shape.tail]);
+                         shape.tail);
   };
   // The share of the residuals that fold to less than the token's numbers.
   const auto before = [&](uint32_t token) {
@@ -57,19 +42,6 @@ SlotCounts binary_slots(Shape shape) {
   return ones_are_rare ? SlotCounts{kSlots - rare, rare} : SlotCounts{rare, kSlots - rare};
 }
 
-// Each squaring gives one more bit of the logarithm.
-uint16_t cost_of_slots(uint32_t slots) {
-  if (slots == 0) return UINT16_MAX;
-  uint64_t logarithm = std::bit_width(slots) - 1;
-  uint64_t mantissa = uint64_t{slots} << (30 - logarithm);
-  for (uint64_t unit = 1; unit < kCostOfBit; unit *= 2) {
-    mantissa = mantissa * mantissa >> 30;
-    logarithm = 2 * logarithm + (mantissa >> 31);
-    mantissa >>= mantissa >> 31;
-  }
-  return kSlotBits * kCostOfBit - logarithm;
-}
-
 TokenTable make_table(Family family, Shape shape) {
   SlotCounts slots = family == kBinaryFamily ? binary_slots(shape) : student_slots(family, shape);
   *std::ranges::max_element(slots) += kSlots - std::reduce(slots.begin(), slots.end());
@@ -86,14 +58,36 @@ TokenTable make_table(Family family, Shape shape) {
 
 }  // namespace
 
-// There is no lock for fork() to copy, and nothing for exit() to destroy under another thread.
+// It is algebraic if the degrees of freedom are even.
+double student_share(double x, int tail) {
+  constexpr std::array<int, Shape::kTails> kFreedoms{2, 4, 8, 32};
+  const int freedom = kFreedoms[tail];
+  const double sine = x / std::sqrt(freedom + x * x);
+  double sum = 0;
+  double term = 0.5;
+  for (int j = 1; j <= freedom / 2; ++j) {
+    sum += term;
+    term = term * (1 - sine * sine) * (2 * j - 1) / (2 * j);
+  }
+  return sine * sum;
+}
+
+// Each squaring gives one more bit of the logarithm.
+uint16_t cost_of_slots(uint32_t slots) {
+  if (slots == 0) return UINT16_MAX;
+  uint64_t logarithm = std::bit_width(slots) - 1;
+  uint64_t mantissa = uint64_t{slots} << (30 - logarithm);
+  for (uint64_t unit = 1; unit < kCostOfBit; unit *= 2) {
+    mantissa = mantissa * mantissa >> 30;
+    logarithm = 2 * logarithm + (mantissa >> 31);
+    mantissa >>= mantissa >> 31;
+  }
+  return kSlotBits * kCostOfBit - logarithm;
+}
+
 const TokenTable& token_table(Family family, Shape shape) {
   static std::array<std::atomic<const TokenTable*>, (kBinaryFamily + 1) * Shape::kScales * Shape::kTails> all;
-  auto& entry = all[(family * Shape::kScales + shape.scale) * Shape::kTails + shape.tail];
-  const TokenTable* known = entry.load();
-  if (known != nullptr) return *known;
-  auto made = std::make_unique<const TokenTable>(make_table(family, shape));
-  return entry.compare_exchange_strong(known, made.get()) ? *made.release() : *known;
+  return made_once(all[(family * Shape::kScales + shape.scale) * Shape::kTails + shape.tail], [&] { return make_table(family, shape); });
 }
 
 }  // namespace tp::codec

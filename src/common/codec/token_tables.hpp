@@ -3,8 +3,10 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 
 namespace tp::codec {
 
@@ -39,6 +41,20 @@ struct TokenTable {
   std::array<uint16_t, kTokens> costs;                // In kCostOfBit.
 };
 constexpr uint64_t kCostOfBit = 2048;
+
+// The share of Student's t between 0 and x.
+double student_share(double x, int tail);
+// Of a token that has that many of kSlots.
+uint16_t cost_of_slots(uint32_t slots);
+
+// There is no lock for fork() to copy, and nothing for exit() to destroy under another thread.
+template <class T, class Make>
+const T& made_once(std::atomic<const T*>& entry, Make make) {
+  const T* known = entry.load();
+  if (known != nullptr) return *known;
+  auto made = std::make_unique<const T>(make());
+  return entry.compare_exchange_strong(known, made.get()) ? *made.release() : *known;
+}
 
 // Made at first use, and kept. Thread-safe.
 const TokenTable& token_table(Family family, Shape shape);

@@ -1,0 +1,342 @@
+// The vector operations that the wave coding is written in. Its lanes have 16 bits. Where Highway 1.0 lacks an
+// operation on those, this has a portable form, and AVX-512's own instruction.
+// Highway includes this once for each target, so it has a toggling guard.
+#if defined(TIDEPOOL_CODEC_WAVE_LANES_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef TIDEPOOL_CODEC_WAVE_LANES_INL
+#undef TIDEPOOL_CODEC_WAVE_LANES_INL
+#else
+#define TIDEPOOL_CODEC_WAVE_LANES_INL
+#endif
+
+#include "common/codec/lanes-inl.hpp"
+#include "common/codec/wave_tables.hpp"
+#include "common/codec/wave_weights.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace tp::codec::HWY_NAMESPACE::wave {
+
+constexpr Tag<uint16_t> kShorts;
+constexpr Tag<int16_t> kSignedShorts;
+constexpr Tag<uint32_t> kWords;
+constexpr Tag<int32_t> kSignedWords;
+constexpr Tag<float> kFloats;
+using Shorts = hn::Vec<Tag<uint16_t>>;
+using Words = hn::Vec<Tag<uint32_t>>;
+using Choice = hn::Mask<Tag<uint16_t>>;
+
+constexpr size_t kLanes = hn::MaxLanes(kShorts);
+// A group of lanes is this many vectors.
+constexpr size_t kParts = kGroupLanes / kLanes;
+template <class V>
+using Group = std::array<V, kParts>;
+
+// A vector's lanes in 32 bits: the even ones, and then the odd ones, if it has more than one.
+constexpr size_t kHalves = kLanes / hn::MaxLanes(kWords);
+using Wide = std::array<Words, kHalves>;
+
+HWY_INLINE Shorts all(uint16_t value) { return hn::Set(kShorts, value); }
+HWY_INLINE Shorts shorts_at(const uint16_t* at) { return hn::LoadU(kShorts, at); }
+HWY_INLINE Shorts ones_where(Choice choice) { return hn::VecFromMask(kShorts, choice); }
+HWY_INLINE bool any(Choice choice) { return !hn::AllFalse(kShorts, choice); }
+HWY_INLINE Shorts sign_of(Shorts v) {
+  return hn::BitCast(kShorts, hn::BroadcastSignBit(hn::BitCast(kSignedShorts, v)));
+}
+// For lanes under 2^15, which more instruction sets can compare.
+HWY_INLINE Choice is_less(Shorts a, Shorts b) {
+  return hn::RebindMask(kShorts, hn::Lt(hn::BitCast(kSignedShorts, a), hn::BitCast(kSignedShorts, b)));
+}
+
+#if HWY_TARGET == HWY_SCALAR
+
+HWY_INLINE Wide joined(Shorts low, Shorts high) { return {hn::Set(kWords, uint32_t{high.raw} << 16 | low.raw)}; }
+HWY_INLINE Shorts low_of(const Wide& v) { return all(v[0].raw); }
+HWY_INLINE Shorts high_of(const Wide& v) { return all(v[0].raw >> 16); }
+HWY_INLINE Words subtract_shorts(Words a, Words b) {
+  return joined(low_of({a}) - low_of({b}), high_of({a}) - high_of({b}))[0];
+}
+HWY_INLINE Words multiply_pairs(Words a, Words b) {
+  const auto product = [&](int shift) {
+    return static_cast<uint32_t>(static_cast<int16_t>(a.raw >> shift) * static_cast<int16_t>(b.raw >> shift));
+  };
+  return hn::Set(kWords, product(0) + product(16));
+}
+HWY_INLINE Shorts byte_at(const TokenBytes& table, Shorts index) { return all(table[index.raw]); }
+HWY_INLINE Shorts expand(Choice choice, const uint16_t*& words) { return all(any(choice) ? *words++ : 0); }
+HWY_INLINE void push_front(Shorts v, Choice choice, uint16_t*& words) {
+  if (any(choice)) *--words = v.raw;
+}
+inline void transpose(const uint16_t* from, size_t from_pitch, uint16_t* to, size_t to_pitch) {
+  for (size_t row = 0; row < kGroupLanes; ++row) {
+    for (size_t column = 0; column < kGroupLanes; ++column) to[column * to_pitch + row] = from[row * from_pitch + column];
+  }
+}
+
+#else
+
+HWY_INLINE Shorts as_shorts(Words v) { return hn::BitCast(kShorts, v); }
+HWY_INLINE Words as_words(Shorts v) { return hn::BitCast(kWords, v); }
+HWY_INLINE Shorts low_of(const Wide& v) { return hn::OddEven(as_shorts(hn::ShiftLeft<16>(v[1])), as_shorts(v[0])); }
+HWY_INLINE Shorts high_of(const Wide& v) { return hn::OddEven(as_shorts(v[1]), as_shorts(hn::ShiftRight<16>(v[0]))); }
+HWY_INLINE Wide joined(Shorts low, Shorts high) {
+  const Wide both{as_words(low), as_words(high)};
+  return {as_words(low_of(both)), as_words(high_of(both))};
+}
+HWY_INLINE Words subtract_shorts(Words a, Words b) { return as_words(as_shorts(a) - as_shorts(b)); }
+
+// Each lane is two signed halves. Returns the sum of their two products.
+HWY_INLINE Words multiply_pairs(Words a, Words b) {
+  auto second = hn::Zero(kSignedWords);
+  const auto first = hn::ReorderWidenMulAccumulate(kSignedWords, hn::BitCast(kSignedShorts, a),
+                                                   hn::BitCast(kSignedShorts, b), hn::Zero(kSignedWords), second);
+  return hn::BitCast(kWords, hn::RearrangeToOddPlusEven(first, second));
+}
+
+// Looks up both bytes of a lane, so a plain index needs a table that starts with a zero.
+HWY_INLINE Shorts byte_at(const TokenBytes& table, Shorts index) {
+  const Tag<uint8_t> d;
+  return hn::BitCast(kShorts, hn::TableLookupBytes(hn::LoadDup128(d, table.data()), hn::BitCast(d, index)));
+}
+
+constexpr size_t kBlockLanes = 8;  // Bytes can be shuffled within a block.
+
+HWY_INLINE uint32_t bits_of(Choice choice) {
+  uint64_t bits = 0;
+  hn::StoreMaskBits(kShorts, choice, reinterpret_cast<uint8_t*>(&bits));
+  return bits;
+}
+
+#if HWY_TARGET == HWY_AVX3_DL
+
+// The chosen lanes get the next words, in order. It reads a whole vector.
+HWY_INLINE Shorts expand(Choice choice, const uint16_t*& words) {
+  const Shorts next = shorts_at(words);
+  words += hn::CountTrue(kShorts, choice);
+  return Shorts{_mm512_mask_expand_epi16(next.raw, choice.raw, next.raw)};
+}
+
+// The inverse, which writes backward. It may spoil a vector's worth before the new front.
+HWY_INLINE void push_front(Shorts v, Choice choice, uint16_t*& words) {
+  const size_t count = hn::CountTrue(kShorts, choice);
+  words -= count;
+  hn::BlendedStore(Shorts{_mm512_mask_compress_epi16(v.raw, choice.raw, v.raw)}, hn::FirstN(kShorts, count), kShorts, words);
+}
+
+#else
+
+struct alignas(16) BlockShuffles {
+  std::array<std::array<uint16_t, kBlockLanes>, 256> spreading{};
+  std::array<std::array<uint16_t, kBlockLanes>, 256> packing{};  // Toward the last lane.
+
+  constexpr BlockShuffles() {
+    for (unsigned bits = 0; bits < 256; ++bits) {
+      for (unsigned lane = 0, rank = 0; lane < kBlockLanes; ++lane) {
+        if ((bits >> lane & 1) == 0) continue;
+        spreading[bits][lane] = 0x100 + 0x202 * rank;
+        packing[bits][kBlockLanes - std::popcount(bits) + rank++] = 0x100 + 0x202 * lane;
+      }
+    }
+  }
+};
+constexpr BlockShuffles kBlockShuffles;
+
+template <class D>
+HWY_INLINE hn::Vec<D> expand_blocks(D d, uint32_t bits, const uint16_t*& words) {
+  if constexpr (hn::MaxLanes(d) == kBlockLanes) {
+    const auto next = hn::LoadU(d, words);
+    words += hwy::PopCount(bits & 255);
+    return hn::TableLookupBytes(next, hn::Load(d, kBlockShuffles.spreading[bits & 255].data()));
+  } else {
+    const auto lower = expand_blocks(hn::Half<D>(), bits, words);
+    return hn::Combine(d, expand_blocks(hn::Half<D>(), bits >> hn::MaxLanes(d) / 2, words), lower);
+  }
+}
+HWY_INLINE Shorts expand(Choice choice, const uint16_t*& words) { return expand_blocks(kShorts, bits_of(choice), words); }
+
+template <class V>
+HWY_INLINE void push_blocks(V v, uint32_t bits, uint16_t*& words) {
+  const hn::DFromV<V> d;
+  if constexpr (hn::MaxLanes(d) == kBlockLanes) {
+    hn::StoreU(hn::TableLookupBytes(v, hn::Load(d, kBlockShuffles.packing[bits & 255].data())), d, words - kBlockLanes);
+    words -= hwy::PopCount(bits & 255);
+  } else {
+    push_blocks(hn::UpperHalf(hn::Half<decltype(d)>(), v), bits >> hn::MaxLanes(d) / 2, words);
+    push_blocks(hn::LowerHalf(v), bits, words);
+  }
+}
+HWY_INLINE void push_front(Shorts v, Choice choice, uint16_t*& words) { push_blocks(v, bits_of(choice), words); }
+
+#endif
+
+template <class V>
+HWY_INLINE void store_blocks(V v, uint16_t* to, size_t pitch) {
+  const hn::DFromV<V> d;
+  if constexpr (hn::MaxLanes(d) == kBlockLanes) {
+    hn::StoreU(v, d, to);
+  } else {
+    store_blocks(hn::LowerHalf(v), to, pitch);
+    store_blocks(hn::UpperHalf(hn::Half<decltype(d)>(), v), to + hn::MaxLanes(d) / 2 * pitch, pitch);
+  }
+}
+
+// Of a square of kGroupLanes.
+inline void transpose(const uint16_t* from, size_t from_pitch, uint16_t* to, size_t to_pitch) {
+  for (size_t row = 0; row < kGroupLanes; row += kBlockLanes) {
+    for (size_t column = 0; column < kGroupLanes; column += kLanes) {
+      std::array<Shorts, kBlockLanes> rows;
+#pragma GCC unroll 8
+      for (size_t i = 0; i < kBlockLanes; ++i) rows[i] = shorts_at(from + (row + i) * from_pitch + column);
+#pragma GCC unroll 3
+      for (size_t round = 0; round < 3; ++round) {
+        rows = {hn::InterleaveLower(rows[0], rows[4]), hn::InterleaveUpper(kShorts, rows[0], rows[4]),
+                hn::InterleaveLower(rows[1], rows[5]), hn::InterleaveUpper(kShorts, rows[1], rows[5]),
+                hn::InterleaveLower(rows[2], rows[6]), hn::InterleaveUpper(kShorts, rows[2], rows[6]),
+                hn::InterleaveLower(rows[3], rows[7]), hn::InterleaveUpper(kShorts, rows[3], rows[7])};
+      }
+#pragma GCC unroll 8
+      for (size_t i = 0; i < kBlockLanes; ++i) store_blocks(rows[i], to + (column + i) * to_pitch + row, to_pitch);
+    }
+  }
+}
+
+#endif
+
+HWY_INLINE Wide widened(Shorts v) { return joined(v, all(0)); }
+
+// By counts of 0 to 15.
+#if HWY_TARGET == HWY_AVX2 || HWY_TARGET == HWY_SSE4 || HWY_TARGET == HWY_SSSE3
+// Highway 1.0's own go through floats here, and do not compile for SSSE3.
+HWY_INLINE Shorts shifted_left(Shorts v, Shorts count) {
+  static constexpr TokenBytes kPowers{1, 2, 4, 8, 16, 32, 64, 128};
+  return v * byte_at(kPowers, count | hn::ShiftLeft<8>(count ^ all(8)));
+}
+HWY_INLINE Shorts shifted_right(Shorts v, Shorts count) {
+  return hn::MulHigh(v, shifted_left(all(2), count ^ all(15))) | hn::IfThenElseZero(count == all(0), v);
+}
+#else
+HWY_INLINE Shorts shifted_left(Shorts v, Shorts count) { return v << count; }
+HWY_INLINE Shorts shifted_right(Shorts v, Shorts count) { return v >> count; }
+#endif
+
+// The slots from `start` to before `end`.
+struct Range {
+  Shorts start;
+  Shorts end;
+};
+
+#if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX3_DL
+
+HWY_INLINE Words weight_at(const std::array<uint32_t, kWaveZones>& table, Words zone) {
+  return Words{_mm512_permutexvar_epi32(zone.raw, hn::Load(kWords, table.data()).raw)};
+}
+
+// From a table of 64, by the index's low bits.
+HWY_INLINE Shorts short_at(const uint16_t* table, Shorts index) {
+  return Shorts{_mm512_permutex2var_epi16(shorts_at(table).raw, index.raw, shorts_at(table + kLanes).raw)};
+}
+
+HWY_INLINE Shorts first_escape_slot(const WaveTables& tables, Shorts context) {
+  const auto among_two = [&](size_t first) HWY_ATTR {
+    return hn::IfThenElse(hn::TestBit(context, all(64)), short_at(&tables.escapes[first + 64], context),
+                          short_at(&tables.escapes[first], context));
+  };
+  const Choice second = hn::TestBit(context, all(128));
+  return hn::IfThenElse(hn::TestBit(context, all(256)), hn::IfThenElse(second, among_two(384), among_two(256)),
+                        hn::IfThenElse(second, among_two(128), among_two(0)));
+}
+
+// A binary search among the tokens of each lane's context, which `is_lower(middle slot, half)` steers.
+template <class IsLower>
+HWY_INLINE Range search_tokens(const WaveTables& tables, Shorts context, IsLower is_lower) {
+  std::array<Shorts, kWaveTokens + 1> starts;
+  starts.front() = all(0);
+  starts.back() = all(kWaveSlots);
+#pragma GCC unroll 16
+  for (size_t token = 1; token < kWaveTokens; ++token) starts[token] = short_at(tables.by_token[token].data(), context);
+#pragma GCC unroll 4
+  for (size_t round = 0; round < 4; ++round) {
+    const size_t half = kWaveTokens / 2 >> round;
+    const Choice lower = is_lower(starts[half], half);
+#pragma GCC unroll 9
+    for (size_t i = 0; i <= half; ++i) starts[i] = hn::IfThenElse(lower, starts[i], starts[half + i]);
+  }
+  return {starts[0], starts[1]};
+}
+
+HWY_INLINE Range range_of_token(const WaveTables& tables, Shorts context, Shorts token) {
+  return search_tokens(tables, context, [&](Shorts /*middle*/, size_t half) HWY_ATTR { return (token & all(half)) == all(0); });
+}
+
+HWY_INLINE Range range_at_slot(const WaveTables& tables, Shorts context, Shorts slot, Shorts& token) {
+  token = all(0);
+  return search_tokens(tables, context, [&](Shorts middle, size_t half) HWY_ATTR {
+    const Choice lower = is_less(slot, middle);
+    token = hn::IfThenElse(lower, token, token + all(half));
+    return lower;
+  });
+}
+
+#else
+
+HWY_INLINE Words weight_at(const std::array<uint32_t, kWaveZones>& table, Words zone) {
+  if constexpr (2 * hn::MaxLanes(kWords) == kWaveZones) {
+    const auto index = hn::IndicesFromVec(kWords, zone & hn::Set(kWords, 7));
+    return hn::IfThenElse(hn::TestBit(zone, hn::Set(kWords, 8)), hn::TableLookupLanes(hn::Load(kWords, &table[8]), index),
+                          hn::TableLookupLanes(hn::Load(kWords, table.data()), index));
+  } else {
+    return hn::GatherIndex(kWords, table.data(), hn::BitCast(kSignedWords, zone));
+  }
+}
+
+HWY_INLINE Shorts first_escape_slot(const WaveTables& tables, Shorts context) {
+  const Choice is_clear = context == all(0);
+  if (hn::AllTrue(kShorts, hn::Or(is_clear, context == all(kMarkContexts - 1))))
+    return hn::IfThenElse(is_clear, all(tables.escapes.front()), all(tables.escapes.back()));
+  auto lanes = lanes_of(context);
+#pragma GCC unroll 16
+  for (uint16_t& lane : lanes) lane = tables.escapes[lane];
+  return shorts_at(lanes.data());
+}
+
+// `start_of(lane)` points to a start, which its end follows.
+template <class StartOf>
+HWY_INLINE Range ranges_by_lane(StartOf start_of) {
+  std::array<uint32_t, kLanes> both;
+#pragma GCC unroll 16
+  for (size_t lane = 0; lane < kLanes; ++lane)
+    both[lane % kHalves * (kLanes / kHalves) + lane / kHalves] = load<uint32_t>(start_of(lane));
+  Wide wide;
+  wide.front() = hn::LoadU(kWords, both.data());
+  wide.back() = hn::LoadU(kWords, &both[kLanes - kLanes / kHalves]);
+  return {low_of(wide), high_of(wide)};
+}
+
+HWY_INLINE Shorts place_of_context(Shorts context) { return hn::ShiftLeft<5>(context); }
+
+HWY_INLINE Range range_of_token(const WaveTables& tables, Shorts context, Shorts token) {
+  const auto places = lanes_of(place_of_context(context) + token);
+  const auto* starts = reinterpret_cast<const uint16_t*>(&tables.by_context);
+  return ranges_by_lane([&](size_t lane) HWY_ATTR { return starts + places[lane]; });
+}
+
+HWY_INLINE Range range_at_slot(const WaveTables& tables, Shorts context, Shorts slot, Shorts& token) {
+  const auto places = lanes_of(place_of_context(context));
+  const auto slots = lanes_of(slot);
+  std::array<uint16_t, kLanes> tokens;
+  const Range range = ranges_by_lane([&](size_t lane) HWY_ATTR {
+    const uint16_t* starts = reinterpret_cast<const uint16_t*>(&tables.by_context) + places[lane];
+    size_t later = 0;
+    for (size_t i = 0; i < kWaveTokens; i += kLanes)
+      later += hn::CountTrue(kShorts, is_less(all(slots[lane]), shorts_at(starts + i)));
+    tokens[lane] = kWaveTokens - 1 - later;
+    return starts + (kWaveTokens - 1 - later);
+  });
+  token = shorts_at(tokens.data());
+  return range;
+}
+
+#endif
+
+}  // namespace tp::codec::HWY_NAMESPACE::wave
+HWY_AFTER_NAMESPACE();
+
+#endif
