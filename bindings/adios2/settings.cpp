@@ -131,7 +131,7 @@ Settings::Settings(const std::map<std::string, std::string>& parameters) {
     if (same_word(key, "AppendAfterSteps")) append_after = number_in<int64_t>(key, text, INT32_MIN);
     if (same_word(key, "OpenTimeoutSecs")) open_timeout_s = number_in(key, text, 0.0);
     if (same_word(key, "Codec"))
-      codec = static_cast<tidepool_codec>(choice_in(key, text, {"fast", "small", "best"}));
+      codec = static_cast<tidepool_codec>(choice_in(key, text, {"fast", "small", "best", "wave"}));
     if (same_word(key, "AbsError")) add_bounds(key, text, &tidepool::Field::abs_error);
     if (same_word(key, "RelError")) add_bounds(key, text, &tidepool::Field::rel_error);
     if (same_word(key, "PointwiseError")) add_bounds(key, text, &tidepool::Field::pointwise_error);

@@ -86,7 +86,8 @@ typedef enum tidepool_uplink { TIDEPOOL_UPLINK_SHARED = 0, TIDEPOOL_UPLINK_PRIVA
 typedef enum tidepool_codec {
   TIDEPOOL_CODEC_FAST = 0,
   TIDEPOOL_CODEC_SMALL = 1,
-  TIDEPOOL_CODEC_BEST = 2
+  TIDEPOOL_CODEC_BEST = 2,
+  TIDEPOOL_CODEC_WAVE = 3
 } tidepool_codec;
 
 typedef struct tidepool_options {

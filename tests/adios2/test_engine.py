@@ -29,7 +29,7 @@ def test_what_cannot_be_stored_is_refused(site):
     ({"AbsError": "u:1e-3x"}, 'but has "1e-3x"'),
     ({"AbsError": "1", "RelError": "0.1"}, "already have a bound"),
     ({"AbsError": "1 u:0,v:1e-3"}, "spaces between"),
-    ({"Codec": "zip"}, "one of fast, small, best"),
+    ({"Codec": "zip"}, "one of fast, small, best, wave"),
 ])
 def test_a_bad_parameter_is_named(site, parameters, cause):
     site.use_pool(**parameters)

@@ -62,6 +62,7 @@ TEST(Integers, ComeBackExactlyAtEveryWidth) {
       if constexpr (std::is_integral_v<T>) {
         round_trips<T>(static_cast<Dtype>(number), CodecMode::kFast);
         round_trips<T>(static_cast<Dtype>(number), CodecMode::kSmall);
+        round_trips<T>(static_cast<Dtype>(number), CodecMode::kWave);
         round_trips<T>(with_components(static_cast<Dtype>(number), 2), CodecMode::kFast);
       }
     });

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "codec/samples.hpp"
+#include "common/codec/wave_shape.hpp"
 
 #ifdef __x86_64__
 #include <xmmintrin.h>
@@ -75,16 +76,26 @@ Sample<T> sample_in_any_mode(uint64_t seed, uint64_t plain) {
   return sample;
 }
 
+// `count` samples in any mode, and then a quarter as many that ask for the wave coding and are large enough for it.
+template <class T, class Check>
+void for_samples(uint64_t count, uint64_t plain, Check check) {
+  for (uint64_t seed = 0; seed < count + count / 4 && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Sample<T> sample = seed < count ? sample_in_any_mode<T>(seed, plain) : SampleMaker<T>(seed, codec::kLeastWaveCells).make();
+    if (seed >= count) sample.settings.mode = CodecMode::kWave;
+    check(sample);
+  }
+}
+
 template <class T>
 class Codec : public testing::Test {};
 using FloatTypes = testing::Types<float, double>;
 TYPED_TEST_SUITE(Codec, FloatTypes);
 
 TYPED_TEST(Codec, KeepsItsPromisesOnRandomChunks) {
-  for (uint64_t seed = 0; seed < 7000; ++seed) {
-    const auto sample = sample_in_any_mode<TypeParam>(seed, 5000);
-    ASSERT_TRUE(keeps_promises(sample, sample.encode().bytes)) << "seed " << seed;
-  }
+  for_samples<TypeParam>(7000, 5000, [](const auto& sample) {
+    ASSERT_TRUE(keeps_promises(sample, sample.encode().bytes));
+  });
 }
 
 TYPED_TEST(Codec, HoldsTheBoundOnEveryFloatAroundTheGridsEdges) {
@@ -106,24 +117,21 @@ TYPED_TEST(Codec, HoldsTheBoundOnEveryFloatAroundTheGridsEdges) {
 }
 
 TYPED_TEST(Codec, GivesTheSameOutputOnEverySimdTarget) {
-  for (uint64_t seed = 0; seed < 600; ++seed) {
-    const auto sample = sample_in_any_mode<TypeParam>(seed, 400);
+  for_samples<TypeParam>(600, 400, [](const auto& sample) {
     const std::string expected = all_output(sample);
-    on_every_target([&] { EXPECT_TRUE(all_output(sample) == expected) << "seed " << seed; });
-  }
+    on_every_target([&] { EXPECT_TRUE(all_output(sample) == expected); });
+  });
 }
 
 TYPED_TEST(Codec, OwesNothingToWhatTheThreadCodedBefore) {
-  for (uint64_t seed = 0; seed < 200; ++seed) {
-    const auto sample = sample_in_any_mode<TypeParam>(seed, 0);
+  for_samples<TypeParam>(200, 0, [](const auto& sample) {
     const std::string expected = all_output(sample);
-    std::jthread([&] { EXPECT_TRUE(all_output(sample) == expected) << "seed " << seed; }).join();
-  }
+    std::jthread([&] { EXPECT_TRUE(all_output(sample) == expected); }).join();
+  });
 }
 
 TYPED_TEST(Codec, IgnoresAndRestoresTheCallersFloatMode) {
-  for (uint64_t seed = 0; seed < 600; ++seed) {
-    const auto sample = sample_in_any_mode<TypeParam>(seed, 400);
+  for_samples<TypeParam>(600, 400, [](const auto& sample) {
     const std::string expected = all_output(sample);
     const codec::DefaultFloatMode restore;
     std::fesetround(FE_UPWARD);
@@ -132,16 +140,18 @@ TYPED_TEST(Codec, IgnoresAndRestoresTheCallersFloatMode) {
     constexpr unsigned kFlushDenormals = 0x8040;
     _mm_setcsr(_mm_getcsr() | kFlushDenormals);
 #endif
-    ASSERT_TRUE(all_output(sample) == expected) << "seed " << seed;
+    ASSERT_TRUE(all_output(sample) == expected);
     ASSERT_EQ(std::fegetround(), FE_UPWARD);
 #ifdef __x86_64__
     ASSERT_EQ(_mm_getcsr() & kFlushDenormals, kFlushDenormals);
 #endif
-  }
+  });
 }
 
 TYPED_TEST(Codec, NeedsNoAlignment) {
-  const auto sample = smooth_sample<TypeParam>({5, 31, 33}, 1e-3);
+  for (const auto& [mode, planes] : {std::pair{CodecMode::kFast, 5U}, {CodecMode::kWave, 9U}}) {
+  auto sample = smooth_sample<TypeParam>({planes, 31, 33}, 1e-3);
+  sample.settings.mode = mode;
   std::vector<std::byte> storage(sample.bytes().size() + 1);
   const auto shifted = std::span(storage).subspan(1);
   std::ranges::copy(sample.bytes(), shifted.begin());
@@ -149,6 +159,7 @@ TYPED_TEST(Codec, NeedsNoAlignment) {
   EXPECT_EQ(bytes.text(), sample.encode().bytes.text());
   ASSERT_TRUE(decode_chunk(sample.settings.dtype, sample.extent, bytes.span(), shifted));
   EXPECT_EQ(std::memcmp(shifted.data(), decoded(sample, bytes).data(), shifted.size()), 0);
+}
 }
 
 TYPED_TEST(Codec, CompressesFullChunksOfAnyShape) {
@@ -236,7 +247,7 @@ TYPED_TEST(Codec, SurvivesTheWorstCaseForSize) {
   std::mt19937_64 random(1);
   for (TypeParam& value : sample.values)
     value = std::bit_cast<TypeParam>(static_cast<codec::Bits<TypeParam>>(random()));
-  for (const CodecMode mode : {CodecMode::kFast, CodecMode::kSmall, CodecMode::kBest}) {
+  for (const CodecMode mode : {CodecMode::kFast, CodecMode::kSmall, CodecMode::kBest, CodecMode::kWave}) {
     for (const double error : {0.0, 1e-3}) {
       sample.settings.mode = mode;
       sample.settings.error = error;

@@ -53,7 +53,7 @@ Sample<T> smooth_sample(const Extent& extent, double error) {
 template <class T>
 class SampleMaker {
  public:
-  explicit SampleMaker(uint64_t seed) : random_(seed) {}
+  explicit SampleMaker(uint64_t seed, size_t least_cells = 1) : random_(seed), least_cells_(least_cells) {}
 
   Sample<T> make() {
     Sample<T> sample = smooth_sample<T>(extent(), 0);
@@ -90,7 +90,7 @@ class SampleMaker {
     do {
       for (uint64_t& length : extent)
         length = pick<uint64_t>({1, 1, 2, 3, 1 + below(40), 64, 1 + below(5000)});
-    } while (cells_in(extent) > 20000);
+    } while (cells_in(extent) > 20000 || cells_in(extent) < least_cells_);
     return extent;
   }
 
@@ -111,6 +111,7 @@ class SampleMaker {
   }
 
   std::mt19937_64 random_;
+  size_t least_cells_;
 };
 
 }  // namespace tp::test

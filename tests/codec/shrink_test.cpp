@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "codec/samples.hpp"
+#include "common/codec/wave_shape.hpp"
 
 namespace tp::test {
 namespace {
@@ -12,15 +13,17 @@ std::string values_of(Dtype dtype, const Extent& extent, const Buffer& chunk) {
   return values;
 }
 
+constexpr std::array kTightCodings{TightCoding::kWave, TightCoding::kLattice};
+
 // Returns the share of the bytes of `fast` that is left.
-double checked_shrink(CodecSettings settings, const Extent& extent, ByteSpan values) {
+double checked_shrink(CodecSettings settings, const Extent& extent, ByteSpan values, TightCoding coding) {
   settings.mode = CodecMode::kFast;
   const Buffer fast = encode_chunk(settings, extent, values).bytes;
-  const Buffer shrunk = shrink_chunk(settings.dtype, extent, fast);
+  const Buffer shrunk = shrink_chunk(settings.dtype, extent, fast, coding);
   const std::string expected = values_of(settings.dtype, extent, fast);
   EXPECT_TRUE(values_of(settings.dtype, extent, shrunk) == expected);
   EXPECT_LE(shrunk.size(), fast.size());
-  EXPECT_EQ(shrink_chunk(settings.dtype, extent, shrunk).span().data(), shrunk.span().data());
+  EXPECT_EQ(shrink_chunk(settings.dtype, extent, shrunk, coding).span().data(), shrunk.span().data());
   // Where `fast` gives up on the bound and keeps every bit, `small` may choose another quantiser.
   settings.mode = CodecMode::kSmall;
   const Buffer small = encode_chunk(settings, extent, values).bytes;
@@ -34,14 +37,19 @@ double checked_shrink(CodecSettings settings, const Extent& extent, ByteSpan val
   return static_cast<double>(shrunk.size()) / static_cast<double>(fast.size());
 }
 
+// The larger share of both codings.
+double checked_shrink(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
+  return std::max(checked_shrink(settings, extent, values, TightCoding::kWave), checked_shrink(settings, extent, values, TightCoding::kLattice));
+}
+
 template <class T>
 double checked_shrink(const Sample<T>& sample) {
   return checked_shrink(sample.settings, sample.extent, sample.bytes());
 }
 
 template <class T>
-Buffer shrunk(const Sample<T>& sample) {
-  return shrink_chunk(sample.settings.dtype, sample.extent, sample.encode().bytes);
+Buffer shrunk(const Sample<T>& sample, TightCoding coding) {
+  return shrink_chunk(sample.settings.dtype, sample.extent, sample.encode().bytes, coding);
 }
 
 template <class T>
@@ -59,11 +67,13 @@ TYPED_TEST(Shrink, KeepsEveryBitOfRandomChunks) {
 TYPED_TEST(Shrink, GivesTheSameBytesOnEverySimdTarget) {
   for (uint64_t seed = 0; seed < 150; ++seed) {
     const auto sample = SampleMaker<TypeParam>(seed).make();
-    const Buffer expected = shrunk(sample);
+    for (const TightCoding coding : kTightCodings) {
+    const Buffer expected = shrunk(sample, coding);
     on_every_target([&] {
-      EXPECT_TRUE(shrunk(sample).text() == expected.text()) << "seed " << seed;
+      EXPECT_TRUE(shrunk(sample, coding).text() == expected.text()) << "seed " << seed;
       values_of(sample.settings.dtype, sample.extent, expected);
     });
+    }
   }
 }
 
@@ -86,9 +96,10 @@ TYPED_TEST(Shrink, LandThatHoldsANumberCostsLittleMoreThanDeclaredLand) {
     std::ranges::replace_if(
         sample.values, [](TypeParam value) { return value > 0.2; }, 5);
     checked_shrink(sample);
-    const size_t undeclared = shrunk(sample).size();
-    sample.settings.fill_value = 5;
-    EXPECT_LT(undeclared, shrunk(sample).size() * 11 / 10);
+    auto declared = sample;
+    declared.settings.fill_value = 5;
+    for (const TightCoding coding : kTightCodings)
+      EXPECT_LT(shrunk(sample, coding).size(), shrunk(declared, coding).size() * 11 / 10);
   }
 }
 
@@ -113,13 +124,14 @@ TEST(ShrinkCells, ShortensEveryTypeAndItsComponents) {
 
 TYPED_TEST(Shrink, DamageIsRefusedOrChangesNoValue) {
   std::mt19937_64 random(1);
-  size_t caught_by_hash = 0;
-  for (uint64_t seed = 0; seed < 300; ++seed) {
-    auto sample = SampleMaker<TypeParam>(seed).make();
-    if (seed % 3 > 0) sample.settings.mode = CodecMode::kBest;
+  std::array<size_t, 2> caught_by_hash{};
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    const bool takes_wave = seed >= 300;
+    auto sample = SampleMaker<TypeParam>(seed, takes_wave ? codec::kLeastWaveCells : 1).make();
+    if (!takes_wave && seed % 3 > 0) sample.settings.mode = CodecMode::kBest;
     const Dtype dtype = sample.settings.dtype;
-    const Buffer good = shrunk(sample);
-    if (good.text()[0] != 2) continue;
+    const Buffer good = shrunk(sample, takes_wave ? TightCoding::kWave : TightCoding::kLattice);
+    if (good.text()[0] == 1) continue;
     const std::string expected = values_of(dtype, sample.extent, good);
     ASSERT_FALSE(check_chunk(dtype, sample.extent, good.span().first(random() % good.size())));
     ASSERT_FALSE(check_chunk(dtype, sample.extent, bytes_of(std::string(good.text()) + '\0')));
@@ -130,11 +142,11 @@ TYPED_TEST(Shrink, DamageIsRefusedOrChangesNoValue) {
       if (decode_chunk(dtype, sample.extent, bytes_of(damaged), std::as_writable_bytes(std::span(values)))) {
         ASSERT_TRUE(values == expected) << "seed " << seed;
       } else if (check_chunk(dtype, sample.extent, bytes_of(damaged))) {
-        ++caught_by_hash;
+        ++caught_by_hash.at(good.text()[0] - 2);
       }
     }
   }
-  EXPECT_GT(caught_by_hash, 100);
+  EXPECT_GT(std::ranges::min(caught_by_hash), 100);
 }
 
 }  // namespace

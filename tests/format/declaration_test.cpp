@@ -82,7 +82,7 @@ TEST(Normalize, RefusesBadDeclarations) {
            {"every must", [](auto&, auto&rho) { rho.every = 0; }},
            {"type is unknown", [](auto&, auto&rho) { rho.dtype = Dtype{10}; }},
            {"kind of error bound", [](auto&, auto&rho) { rho.bound = BoundKind{4}; }},
-           {"fast, small or best", [](auto&, auto&rho) { rho.codec = CodecMode{3}; }},
+           {"fast, small, wave or best", [](auto&, auto&rho) { rho.codec = CodecMode{4}; }},
            {"field 'rho': its error bound", [](auto&, auto&rho) { rho.error = NAN; }},
            {"not negative", [](auto&, auto&rho) { rho.error = -1; }},
            {"does not fit in float32", [](auto&, auto&rho) { rho.fill_value = 1e39; }},

@@ -8,8 +8,8 @@ namespace {
 
 bool decode(tp::Dtype dtype, const tp::Extent& extent, tp::ByteSpan chunk, std::span<std::byte> values) {
   const bool decodes = tp::decode_chunk(dtype, extent, chunk, values).has_value();
-  // Only decoding checks the hash that a chunk of format 2 has, which may be that of a component.
-  const bool hashed = tp::components_of(dtype) > 1 || (!chunk.empty() && chunk[0] == std::byte{2});
+  // Only decoding checks the hash that a chunk of format 2 or 3 has, which may be that of a component.
+  const bool hashed = tp::components_of(dtype) > 1 || (!chunk.empty() && chunk[0] >= std::byte{2});
   const bool passes = tp::check_chunk(dtype, extent, chunk).has_value();
   tp::invariant(passes == decodes || (passes && hashed), "checking and decoding disagree");
   return decodes;

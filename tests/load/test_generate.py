@@ -59,8 +59,9 @@ def attempts(record):
         ["--kind", "noise", "--bound", "lossless", "--cold", "--encode", "auto"],
         ["--stragglers", 1, "--straggler-delay", 0.7, "--spread", 0.1, "--stagger", 2.1, "--view-delay", 1],
         ["--codec", "best", "--kind", "fill"],
+        ["--codec", "wave", "--kind", "fill"],
     ],
-    ids=["plain", "on demand", "float64", "fill", "noise", "uneven", "best"],
+    ids=["plain", "on demand", "float64", "fill", "noise", "uneven", "best", "wave"],
 )
 def test_a_workload_is_saved_published_and_verified(shared_pool, tmp_path, options):
     record = tmp_path / "record"

@@ -33,7 +33,7 @@ class Field:
     features_above   find the connected regions above this value
     rel_error        the same bound, as a share of the range of the step's valid cells
     pointwise_error  the same bound, as a share of each cell's own magnitude
-    codec            "fast", "small" or "best"
+    codec            "fast", "small", "wave" or "best"
     every            the field is in every n-th step, counting from the first
     holes            whether blocks may leave cells uncovered
     origin, spacing  the grid, with one number for each axis

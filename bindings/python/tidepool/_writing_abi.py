@@ -7,7 +7,7 @@ from ._library import function
 
 ENCODERS = {"rank": 1, "auto": 2, "helper": 3}
 UPLINKS = {"shared": 0, "private": 1}
-CODECS = {"fast": 0, "small": 1, "best": 2}
+CODECS = {"fast": 0, "small": 1, "best": 2, "wave": 3}
 WINDOWS = ("mean_over", "variance_over", "min_over", "max_over")
 
 

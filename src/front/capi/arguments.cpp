@@ -146,7 +146,7 @@ Result<FieldSpec> convert_field(const tidepool_field& given) {
   }
   for (const Result<>& checked :
        {check_range("the number of dimensions", given.dimensions, 1, kMaxAxes),
-        check_range("codec", given.codec, TIDEPOOL_CODEC_FAST, TIDEPOOL_CODEC_BEST),
+        check_range("codec", given.codec, TIDEPOOL_CODEC_FAST, TIDEPOOL_CODEC_WAVE),
         check_range("blocks", given.blocks, 1, kMaxBlocksPerStep),
         check_range("every", given.every == 0 ? 1 : given.every, 1, UINT32_MAX), set_bound(given, field),
         set_over_time(given, field.over_time),
