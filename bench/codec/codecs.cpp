@@ -89,7 +89,8 @@ class ZfpCodec final : public Codec {
 
 }  // namespace
 
-std::unique_ptr<Codec> tidepool_codec(const Field& field, double error, CodecMode mode, std::optional<TightCoding> shrinks) {
+std::unique_ptr<Codec> tidepool_codec(const Field& field, double error, CodecMode mode,
+                                      std::optional<TightCoding> shrinks) {
   return std::make_unique<TidepoolCodec>(field, error, mode, shrinks);
 }
 

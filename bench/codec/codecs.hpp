@@ -16,7 +16,8 @@ class Codec {
 
 // Cuts the field into chunks as a helper does, and takes their statistics too. `field` must outlive it.
 // If it `shrinks`, it then recodes each chunk, as a waiting rank does with the wave coding.
-std::unique_ptr<Codec> tidepool_codec(const Field& field, double error, CodecMode mode, std::optional<TightCoding> shrinks = {});
+std::unique_ptr<Codec> tidepool_codec(const Field& field, double error, CodecMode mode,
+                                      std::optional<TightCoding> shrinks = {});
 // Accuracy mode, or reversible mode if `error` is zero.
 std::unique_ptr<Codec> zfp_codec(const Field& field, double error);
 

@@ -87,9 +87,10 @@ bool compare(const std::vector<Field>& fields, const Options& options) {
     const std::array codecs{tidepool_codec(field, error, CodecMode::kFast),
                             tidepool_codec(field, error, CodecMode::kSmall),
                             tidepool_codec(field, error, CodecMode::kWave),
-tidepool_codec(field, error, CodecMode::kFast, TightCoding::kWave),
-tidepool_codec(field, error, CodecMode::kFast, TightCoding::kLattice),
-                            tidepool_codec(field, error, CodecMode::kBest), zfp_codec(field, error)};
+                            tidepool_codec(field, error, CodecMode::kFast, TightCoding::kWave),
+                            tidepool_codec(field, error, CodecMode::kFast, TightCoding::kLattice),
+                            tidepool_codec(field, error, CodecMode::kBest),
+                            zfp_codec(field, error)};
     for (size_t i = 0; i < codecs.size(); ++i) {
       const Score one = score(*codecs[i], field, error, options.repeats);
       print_row(field.name, i, one);

@@ -76,12 +76,14 @@ Sample<T> sample_in_any_mode(uint64_t seed, uint64_t plain) {
   return sample;
 }
 
-// `count` samples in any mode, and then a quarter as many that ask for the wave coding and are large enough for it.
+// `count` samples in any mode, and then a quarter as many that ask for the wave coding and are large enough
+// for it.
 template <class T, class Check>
 void for_samples(uint64_t count, uint64_t plain, Check check) {
   for (uint64_t seed = 0; seed < count + count / 4 && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    Sample<T> sample = seed < count ? sample_in_any_mode<T>(seed, plain) : SampleMaker<T>(seed, codec::kLeastWaveCells).make();
+    Sample<T> sample = seed < count ? sample_in_any_mode<T>(seed, plain)
+                                    : SampleMaker<T>(seed, codec::kLeastWaveCells).make();
     if (seed >= count) sample.settings.mode = CodecMode::kWave;
     check(sample);
   }
@@ -93,9 +95,8 @@ using FloatTypes = testing::Types<float, double>;
 TYPED_TEST_SUITE(Codec, FloatTypes);
 
 TYPED_TEST(Codec, KeepsItsPromisesOnRandomChunks) {
-  for_samples<TypeParam>(7000, 5000, [](const auto& sample) {
-    ASSERT_TRUE(keeps_promises(sample, sample.encode().bytes));
-  });
+  for_samples<TypeParam>(
+      7000, 5000, [](const auto& sample) { ASSERT_TRUE(keeps_promises(sample, sample.encode().bytes)); });
 }
 
 TYPED_TEST(Codec, HoldsTheBoundOnEveryFloatAroundTheGridsEdges) {
@@ -150,16 +151,16 @@ TYPED_TEST(Codec, IgnoresAndRestoresTheCallersFloatMode) {
 
 TYPED_TEST(Codec, NeedsNoAlignment) {
   for (const auto& [mode, planes] : {std::pair{CodecMode::kFast, 5U}, {CodecMode::kWave, 9U}}) {
-  auto sample = smooth_sample<TypeParam>({planes, 31, 33}, 1e-3);
-  sample.settings.mode = mode;
-  std::vector<std::byte> storage(sample.bytes().size() + 1);
-  const auto shifted = std::span(storage).subspan(1);
-  std::ranges::copy(sample.bytes(), shifted.begin());
-  const Buffer bytes = encode_chunk(sample.settings, sample.extent, shifted).bytes;
-  EXPECT_EQ(bytes.text(), sample.encode().bytes.text());
-  ASSERT_TRUE(decode_chunk(sample.settings.dtype, sample.extent, bytes.span(), shifted));
-  EXPECT_EQ(std::memcmp(shifted.data(), decoded(sample, bytes).data(), shifted.size()), 0);
-}
+    auto sample = smooth_sample<TypeParam>({planes, 31, 33}, 1e-3);
+    sample.settings.mode = mode;
+    std::vector<std::byte> storage(sample.bytes().size() + 1);
+    const auto shifted = std::span(storage).subspan(1);
+    std::ranges::copy(sample.bytes(), shifted.begin());
+    const Buffer bytes = encode_chunk(sample.settings, sample.extent, shifted).bytes;
+    EXPECT_EQ(bytes.text(), sample.encode().bytes.text());
+    ASSERT_TRUE(decode_chunk(sample.settings.dtype, sample.extent, bytes.span(), shifted));
+    EXPECT_EQ(std::memcmp(shifted.data(), decoded(sample, bytes).data(), shifted.size()), 0);
+  }
 }
 
 TYPED_TEST(Codec, CompressesFullChunksOfAnyShape) {

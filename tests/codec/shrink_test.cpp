@@ -39,7 +39,8 @@ double checked_shrink(CodecSettings settings, const Extent& extent, ByteSpan val
 
 // The larger share of both codings.
 double checked_shrink(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
-  return std::max(checked_shrink(settings, extent, values, TightCoding::kWave), checked_shrink(settings, extent, values, TightCoding::kLattice));
+  return std::max(checked_shrink(settings, extent, values, TightCoding::kWave),
+                  checked_shrink(settings, extent, values, TightCoding::kLattice));
 }
 
 template <class T>
@@ -68,11 +69,11 @@ TYPED_TEST(Shrink, GivesTheSameBytesOnEverySimdTarget) {
   for (uint64_t seed = 0; seed < 150; ++seed) {
     const auto sample = SampleMaker<TypeParam>(seed).make();
     for (const TightCoding coding : kTightCodings) {
-    const Buffer expected = shrunk(sample, coding);
-    on_every_target([&] {
-      EXPECT_TRUE(shrunk(sample, coding).text() == expected.text()) << "seed " << seed;
-      values_of(sample.settings.dtype, sample.extent, expected);
-    });
+      const Buffer expected = shrunk(sample, coding);
+      on_every_target([&] {
+        EXPECT_TRUE(shrunk(sample, coding).text() == expected.text()) << "seed " << seed;
+        values_of(sample.settings.dtype, sample.extent, expected);
+      });
     }
   }
 }

@@ -1,7 +1,6 @@
 // The guarantees that all codings share are tested in round_trip_test.cpp and shrink_test.cpp.
-#include "common/codec/wave_chunk.hpp"
-
 #include "codec/samples.hpp"
+#include "common/codec/wave_chunk.hpp"
 #include "common/codec/wave_shape.hpp"
 
 namespace tp::test {
@@ -19,9 +18,12 @@ std::optional<std::string> try_decode(Dtype dtype, const Extent& extent, ByteSpa
 Buffer checked_wave(CodecSettings settings, const Extent& extent, ByteSpan cells) {
   settings.mode = CodecMode::kFast;
   const Buffer fast = encode_chunk(settings, extent, cells).bytes;
-  if (const auto method = static_cast<codec::Method>(fast.text()[1]); method == codec::Method::kRaw || method == codec::Method::kUniform) return {};
+  if (const auto method = static_cast<codec::Method>(fast.text()[1]);
+      method == codec::Method::kRaw || method == codec::Method::kUniform)
+    return {};
   const std::string values = try_decode(settings.dtype, extent, fast.span()).value();
-  const Buffer wave = codec::write_wave_chunk(settings.dtype, extent, codec::load<codec::ChunkHeader>(fast.data()), bytes_of(values));
+  const Buffer wave = codec::write_wave_chunk(settings.dtype, extent,
+                                              codec::load<codec::ChunkHeader>(fast.data()), bytes_of(values));
   EXPECT_TRUE(check_chunk(settings.dtype, extent, wave.span()));
   EXPECT_TRUE(try_decode(settings.dtype, extent, wave.span()) == values);
   return wave;
@@ -56,8 +58,9 @@ TYPED_TEST(Wave, KeepsEveryBitOfRandomChunksAlikeOnEverySimdTarget) {
 }
 
 TYPED_TEST(Wave, ComesNearTheLatticeOnEveryShapeAndWidthOfCodes) {
-  for (const Extent& shape : {Extent{1, 1, 100003}, Extent{1, 3, 30001}, Extent{3, 3, 9001}, Extent{1, 300, 301},
-                              Extent{5, 7, 2000}, Extent{2, 129, 257}, Extent{33, 47, 65}, Extent{4, 4, 4097}}) {
+  for (const Extent& shape :
+       {Extent{1, 1, 100003}, Extent{1, 3, 30001}, Extent{3, 3, 9001}, Extent{1, 300, 301},
+        Extent{5, 7, 2000}, Extent{2, 129, 257}, Extent{33, 47, 65}, Extent{4, 4, 4097}}) {
     for (const double error : {1e-3, 2e-5, 2e-6}) {
       Extent extent = shape;
       do {
@@ -89,7 +92,8 @@ TYPED_TEST(Wave, IsWhatShrinkingGivesAndNeverWhatBestDoes) {
 TYPED_TEST(Wave, KeepsACellWhoseCodeIsTheMarkOfAnEscape) {
   for (const size_t most : {UINT16_MAX, 2 * UINT16_MAX}) {
     auto sample = smooth_sample<TypeParam>({8, 64, 256}, 0.5000001);
-    for (size_t i = 0; i < sample.values.size(); ++i) sample.values[i] = std::min(i % 256 * 256 + i / 256 % 64 * 4 + i / 256 / 64, most);
+    for (size_t i = 0; i < sample.values.size(); ++i)
+      sample.values[i] = std::min(i % 256 * 256 + i / 256 % 64 * 4 + i / 256 / 64, most);
     sample.values[7] = NAN;
     const Buffer wave = checked_on_every_target(sample.settings, sample.extent, sample.bytes());
     EXPECT_GT(codec::read_frame({codec::cells_of<uint8_t>(wave.span()), wave.size()}).value().escapes, 1);
@@ -105,7 +109,9 @@ TEST(WaveCells, KeepsIntegersThatJumpOverTheirWholeRange) {
         std::vector<T> cells(cells_in(extent), 3);
         for (size_t i = 0; i < cells.size() / 2; ++i)
           cells[i] = static_cast<T>(random() % 50 == 0 ? random() : (i % 50 + i / 50 - 60) << slope);
-        EXPECT_FALSE(checked_on_every_target({.dtype = static_cast<Dtype>(number)}, extent, std::as_bytes(std::span(cells))).empty());
+        EXPECT_FALSE(checked_on_every_target({.dtype = static_cast<Dtype>(number)}, extent,
+                                             std::as_bytes(std::span(cells)))
+                         .empty());
       }
     });
   }
@@ -126,7 +132,9 @@ TYPED_TEST(Wave, SurvivesAnyBodyAlikeOnEverySimdTarget) {
     ASSERT_TRUE(check_chunk(sample.settings.dtype, sample.extent, bad.span()));
     const auto expected = try_decode(sample.settings.dtype, sample.extent, good.span());
     on_every_target([&] {
-      EXPECT_TRUE(try_decode(sample.settings.dtype, sample.extent, bad.span()).value_or(*expected) == expected) << "seed " << seed;
+      EXPECT_TRUE(try_decode(sample.settings.dtype, sample.extent, bad.span()).value_or(*expected) ==
+                  expected)
+          << "seed " << seed;
     });
   }
 }

@@ -1,19 +1,22 @@
-// The wave coding needs more cells than a fuzzer's input has. So here five bytes choose a type and a large extent,
-// and the rest is repeated to make the cells. The rest is also read as a body, and as damage to a good one.
+// The wave coding needs more cells than a fuzzer's input has. So here five bytes choose a type and a large
+// extent, and the rest is repeated to make the cells. The rest is also read as a body, and as damage to a
+// good one.
 #include "common/codec/wave_chunk.hpp"
 #include "common/codec/wave_shape.hpp"
 
 namespace {
 
 // Either slopes with the input as their noise, or the input's bits.
-std::vector<std::byte> cells_from(std::span<const uint8_t> input, tp::Dtype dtype, size_t count, unsigned kind) {
+std::vector<std::byte> cells_from(std::span<const uint8_t> input, tp::Dtype dtype, size_t count,
+                                  unsigned kind) {
   std::vector<std::byte> cells(count * tp::size_of(dtype));
   for (size_t i = 0; i < cells.size(); ++i) cells[i] = std::byte{input[i % input.size()]};
   if (kind == 0) return cells;
   tp::with_scalar(dtype, [&]<class T>(T /*zero*/) {
     for (size_t i = 0; i < count; ++i) {
       const uint8_t noise = input[i % input.size()];
-      if (noise < 250) tp::codec::store(&cells[i * sizeof(T)], static_cast<T>((i % 97 << 5 * (kind - 1)) + noise));
+      if (noise < 250)
+        tp::codec::store(&cells[i * sizeof(T)], static_cast<T>((i % 97 << 5 * (kind - 1)) + noise));
     }
   });
   return cells;
@@ -23,9 +26,10 @@ std::vector<std::byte> cells_from(std::span<const uint8_t> input, tp::Dtype dtyp
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size < 8) return 0;
-  const tp::CodecSettings settings{.dtype = static_cast<tp::Dtype>(data[0] % 16 < 10 ? data[0] % 16 : data[0] % 2),
-                                   .error = data[0] / 32 * 0.3,
-                                   .pointwise = (data[0] & 16) != 0};
+  const tp::CodecSettings settings{
+      .dtype = static_cast<tp::Dtype>(data[0] % 16 < 10 ? data[0] % 16 : data[0] % 2),
+      .error = data[0] / 32 * 0.3,
+      .pointwise = (data[0] & 16) != 0};
   tp::Extent extent{data[1] % 40U + 1, data[2] + 1U, 1};
   extent[2] = tp::codec::divide_up(tp::codec::kLeastWaveCells + data[3], tp::cells_in(extent));
   std::rotate(extent.begin(), extent.begin() + data[4] % 3, extent.end());
@@ -34,16 +38,18 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::vector<std::byte> values(cells.size());
   const auto decode = [&](const tp::Buffer& chunk) {
     const bool decodes = tp::decode_chunk(settings.dtype, extent, chunk.span(), values).has_value();
-    tp::invariant(!decodes || tp::check_chunk(settings.dtype, extent, chunk.span()), "a good chunk is refused");
+    tp::invariant(!decodes || tp::check_chunk(settings.dtype, extent, chunk.span()),
+                  "a good chunk is refused");
     return decodes;
   };
 
   const std::array<uint8_t, 10> uniform{1, 4};
-  decode(tp::codec::write_frame({.method = tp::codec::Method::kWave,
-                                 .cells = static_cast<uint32_t>(tp::cells_in(extent)),
-                                 .escapes = size % 2 == 0 ? 100U : 0U,
-                                 .body = input,
-                                 .patterns = std::as_bytes(std::span(uniform)).first(2 + tp::size_of(settings.dtype))}));
+  decode(tp::codec::write_frame(
+      {.method = tp::codec::Method::kWave,
+       .cells = static_cast<uint32_t>(tp::cells_in(extent)),
+       .escapes = size % 2 == 0 ? 100U : 0U,
+       .body = input,
+       .patterns = std::as_bytes(std::span(uniform)).first(2 + tp::size_of(settings.dtype))}));
 
   const tp::Buffer fast = tp::encode_chunk(settings, extent, cells).bytes;
   tp::invariant(decode(fast), "the encoder's output does not decode");
@@ -51,7 +57,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       method == tp::codec::Method::kRaw || method == tp::codec::Method::kUniform)
     return 0;
   const std::vector<std::byte> expected = values;
-  const tp::Buffer wave = tp::codec::write_wave_chunk(settings.dtype, extent, tp::codec::load<tp::codec::ChunkHeader>(fast.data()), expected);
+  const tp::Buffer wave = tp::codec::write_wave_chunk(
+      settings.dtype, extent, tp::codec::load<tp::codec::ChunkHeader>(fast.data()), expected);
   tp::invariant(decode(wave) && values == expected, "the wave coding changed a value");
 
   // The model ends the body.

@@ -18,7 +18,8 @@ struct Attempt {
 
 // Fills the workspace's arrays.
 template <class T, class Code>
-ChunkHeader make_arrays(const Quantiser<T>& quantiser, CodecMode mode, const Extent& extent, ByteSpan values) {
+ChunkHeader make_arrays(const Quantiser<T>& quantiser, CodecMode mode, const Extent& extent,
+                        ByteSpan values) {
   const Workspace& space = Workspace::of_this_thread();
   const std::span codes(space.codes.as<Code>(), cells_in(extent));
   quantise(quantiser, values, codes.data(), space.bitmap.as<uint64_t>());
@@ -193,7 +194,8 @@ void count_half_filled(const CodecSettings& settings, ByteSpan values, Stats& st
   return with_scalar(settings.dtype, [&]<class T>(T /*zero*/) -> EncodedChunk {
     if constexpr (std::is_integral_v<T>) {
       const Buffer bytes = encode_integers<T>(mode_for(settings.mode, extent), extent, values);
-      const TightCoding coding = settings.mode == CodecMode::kBest ? TightCoding::kLattice : TightCoding::kWave;
+      const TightCoding coding =
+          settings.mode == CodecMode::kBest ? TightCoding::kLattice : TightCoding::kWave;
       return {settings.mode > CodecMode::kSmall ? shrink_chunk(settings.dtype, extent, bytes, coding) : bytes,
               measure_levels(settings, extent, values)};
     } else {

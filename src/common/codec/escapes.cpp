@@ -87,12 +87,14 @@ void find_code(std::span<const uint16_t> codes, uint16_t code, uint64_t* bitmap)
 #pragma GCC unroll 4
     for (size_t i = 0; i < kWordCells; i += hn::MaxLanes(d)) {
       uint64_t bits = 0;
-      hn::StoreMaskBits(d, hn::Load(d, codes.data() + word * kWordCells + i) == hn::Set(d, code), reinterpret_cast<uint8_t*>(&bits));
+      hn::StoreMaskBits(d, hn::Load(d, codes.data() + word * kWordCells + i) == hn::Set(d, code),
+                        reinterpret_cast<uint8_t*>(&bits));
       found |= bits << i;
     }
     bitmap[word] = found;
   }
-  if (const size_t rest = codes.size() % kWordCells; rest > 0) bitmap[codes.size() / kWordCells] &= (uint64_t{1} << rest) - 1;
+  if (const size_t rest = codes.size() % kWordCells; rest > 0)
+    bitmap[codes.size() / kWordCells] &= (uint64_t{1} << rest) - 1;
 }
 
 void fill_runs(std::span<const uint32_t> runs, uint16_t code, uint16_t* codes) {

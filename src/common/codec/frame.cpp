@@ -21,7 +21,8 @@ Buffer write_frame(const Frame& frame) {
   const std::array mask_size{static_cast<uint32_t>(frame.mask.size())};
   const auto piece = [](const auto& items) { return Buffer::borrow(std::as_bytes(std::span(items))); };
   Buffers pieces{piece(start), piece(numbers), piece(frame.body)};
-  if (frame.escapes > 0 && frame.method != Method::kWave) pieces.insert(pieces.end(), {piece(mask_size), piece(frame.mask)});
+  if (frame.escapes > 0 && frame.method != Method::kWave)
+    pieces.insert(pieces.end(), {piece(mask_size), piece(frame.mask)});
   if (frame.escapes > 0) pieces.push_back(piece(frame.patterns));
   return join(pieces);
 }
@@ -42,8 +43,8 @@ std::optional<Frame> read_frame(std::span<const uint8_t> chunk) {
     return true;
   };
   Frame frame{.method = Method{chunk[1]}};
-  if (chunk[0] != version_of(frame.method) || !take_number(frame.cells) || !take_number(frame.hash) || !take_number(frame.escapes) ||
-      !take_stream(frame.body) || frame.escapes > frame.cells) {
+  if (chunk[0] != version_of(frame.method) || !take_number(frame.cells) || !take_number(frame.hash) ||
+      !take_number(frame.escapes) || !take_stream(frame.body) || frame.escapes > frame.cells) {
     return std::nullopt;
   }
   if (frame.escapes > 0 && frame.method != Method::kWave && !take_stream(frame.mask)) return std::nullopt;

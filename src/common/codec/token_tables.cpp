@@ -16,8 +16,7 @@ double quarter_octaves(int steps) { return std::ldexp(4 + steps % 4, steps / 4);
 SlotCounts student_slots(Family family, Shape shape) {
   const double scale = quarter_octaves(shape.scale) / 256;
   const auto below = [&](int64_t residual) {
-    return student_share((static_cast<double>(residual) - 0.5 + family / 16.0) / scale,
-                         shape.tail);
+    return student_share((static_cast<double>(residual) - 0.5 + family / 16.0) / scale, shape.tail);
   };
   // The share of the residuals that fold to less than the token's numbers.
   const auto before = [&](uint32_t token) {
@@ -87,7 +86,8 @@ uint16_t cost_of_slots(uint32_t slots) {
 
 const TokenTable& token_table(Family family, Shape shape) {
   static std::array<std::atomic<const TokenTable*>, (kBinaryFamily + 1) * Shape::kScales * Shape::kTails> all;
-  return made_once(all[(family * Shape::kScales + shape.scale) * Shape::kTails + shape.tail], [&] { return make_table(family, shape); });
+  return made_once(all[(family * Shape::kScales + shape.scale) * Shape::kTails + shape.tail],
+                   [&] { return make_table(family, shape); });
 }
 
 }  // namespace tp::codec

@@ -24,7 +24,8 @@ constexpr unsigned kSizeBits = 24;
 // The 16 bits of each code that the wave coding takes.
 template <class Code>
 std::span<uint16_t> middles_of(size_t cells) {
-  const Scratch& array = sizeof(Code) == 2 ? Workspace::of_this_thread().codes : per_thread<WaveChunkMemory>().middles;
+  const Scratch& array =
+      sizeof(Code) == 2 ? Workspace::of_this_thread().codes : per_thread<WaveChunkMemory>().middles;
   return {array.as<uint16_t>(), cells};
 }
 
@@ -52,7 +53,9 @@ Buffer write_wave_as(const ChunkHeader& header, const Extent& extent, ByteSpan d
 
   std::span runs(space.runs.as<uint32_t>(), header.runs);
   size_t escapes = header.escapes;
-  const auto take_patterns = [&] { escapes = take_escapes(runs, decoded, middles.data(), space.patterns.as<Bits<T>>()); };
+  const auto take_patterns = [&] {
+    escapes = take_escapes(runs, decoded, middles.data(), space.patterns.as<Bits<T>>());
+  };
   if (std::is_floating_point_v<T> && runs.empty()) {
     runs = plateau_runs(middles, space.bitmap.as<uint64_t>(), space.runs.as<uint32_t>());
     take_patterns();
@@ -75,7 +78,9 @@ Buffer write_wave_as(const ChunkHeader& header, const Extent& extent, ByteSpan d
   }
   Buffer rest_chunk;
   if constexpr (sizeof(Code) > 2) rest_chunk = encode_patterns(sizeof(Code), std::as_bytes(rests));
-  const Buffer patterns = escapes == 0 ? Buffer() : encode_patterns(sizeof(T), {space.patterns.as<std::byte>(), escapes * sizeof(T)});
+  const Buffer patterns =
+      escapes == 0 ? Buffer()
+                   : encode_patterns(sizeof(T), {space.patterns.as<std::byte>(), escapes * sizeof(T)});
 
   const ByteSpan words = std::as_bytes(write_wave(shape, sheet, marked, wraps, bits));
   const std::vector<uint8_t> parameters = bits.finish();
@@ -86,7 +91,13 @@ Buffer write_wave_as(const ChunkHeader& header, const Extent& extent, ByteSpan d
   body.reserve(body.size() + parameters.size() + rest_chunk.size() + words.size());
   for (const ByteSpan piece : {words, rest_chunk.span(), std::as_bytes(std::span(parameters))})
     body.insert(body.end(), cells_of<uint8_t>(piece), cells_of<uint8_t>(piece) + piece.size());
-  return write_frame({Method::kWave, header.cells, hash_of_values(decoded), static_cast<uint32_t>(escapes), body, {}, patterns.span()});
+  return write_frame({Method::kWave,
+                      header.cells,
+                      hash_of_values(decoded),
+                      static_cast<uint32_t>(escapes),
+                      body,
+                      {},
+                      patterns.span()});
 }
 
 struct WaveBody {
@@ -138,7 +149,9 @@ bool read_wave_as(const Extent& extent, const Frame& frame, WaveBody& body, std:
 
 Buffer write_wave_chunk(Dtype dtype, const Extent& extent, const ChunkHeader& header, ByteSpan decoded) {
   return with_scalar(dtype, [&]<class T>(T /*zero*/) {
-    return with_code<T>(header.method, [&]<class Code>(Code /*zero*/) { return write_wave_as<T, Code>(header, extent, decoded); });
+    return with_code<T>(header.method, [&]<class Code>(Code /*zero*/) {
+      return write_wave_as<T, Code>(header, extent, decoded);
+    });
   });
 }
 
@@ -149,7 +162,8 @@ bool read_wave_chunk(Dtype dtype, const Extent& extent, const Frame& frame, std:
   const std::span pieces = frame.body.subspan(2 * kSizeBits / 8);
   if (words + rests > pieces.size()) return false;
   WaveBody body{BitReader(pieces.subspan(words + rests)), pieces.first(words), pieces.subspan(words, rests)};
-  return with_scalar(dtype, [&]<class T>(T /*zero*/) { return read_wave_as<T>(extent, frame, body, values); });
+  return with_scalar(dtype,
+                     [&]<class T>(T /*zero*/) { return read_wave_as<T>(extent, frame, body, values); });
 }
 
 }  // namespace tp::codec

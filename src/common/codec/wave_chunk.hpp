@@ -6,8 +6,8 @@
 
 namespace tp::codec {
 
-// Codes the workspace's arrays, which `header` describes and which decode to `decoded`. It may overwrite them.
-// The chunk has at least kLeastWaveCells.
+// Codes the workspace's arrays, which `header` describes and which decode to `decoded`. It may overwrite
+// them. The chunk has at least kLeastWaveCells.
 Buffer write_wave_chunk(Dtype dtype, const Extent& extent, const ChunkHeader& header, ByteSpan decoded);
 
 // The frame's patterns are in the workspace. False if it meets damage, which it need not notice.

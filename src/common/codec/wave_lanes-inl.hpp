@@ -1,6 +1,6 @@
-// The vector operations that the wave coding is written in. Its lanes have 16 bits. Where Highway 1.0 lacks an
-// operation on those, this has a portable form, and AVX-512's own instruction.
-// Highway includes this once for each target, so it has a toggling guard.
+// The vector operations that the wave coding is written in. Its lanes have 16 bits. Where Highway 1.0 lacks
+// an operation on those, this has a portable form, and AVX-512's own instruction. Highway includes this once
+// for each target, so it has a toggling guard.
 #if defined(TIDEPOOL_CODEC_WAVE_LANES_INL) == defined(HWY_TARGET_TOGGLE)
 #ifdef TIDEPOOL_CODEC_WAVE_LANES_INL
 #undef TIDEPOOL_CODEC_WAVE_LANES_INL
@@ -48,7 +48,9 @@ HWY_INLINE Choice is_less(Shorts a, Shorts b) {
 
 #if HWY_TARGET == HWY_SCALAR
 
-HWY_INLINE Wide joined(Shorts low, Shorts high) { return {hn::Set(kWords, uint32_t{high.raw} << 16 | low.raw)}; }
+HWY_INLINE Wide joined(Shorts low, Shorts high) {
+  return {hn::Set(kWords, uint32_t{high.raw} << 16 | low.raw)};
+}
 HWY_INLINE Shorts low_of(const Wide& v) { return all(v[0].raw); }
 HWY_INLINE Shorts high_of(const Wide& v) { return all(v[0].raw >> 16); }
 HWY_INLINE Words subtract_shorts(Words a, Words b) {
@@ -67,7 +69,8 @@ HWY_INLINE void push_front(Shorts v, Choice choice, uint16_t*& words) {
 }
 inline void transpose(const uint16_t* from, size_t from_pitch, uint16_t* to, size_t to_pitch) {
   for (size_t row = 0; row < kGroupLanes; ++row) {
-    for (size_t column = 0; column < kGroupLanes; ++column) to[column * to_pitch + row] = from[row * from_pitch + column];
+    for (size_t column = 0; column < kGroupLanes; ++column)
+      to[column * to_pitch + row] = from[row * from_pitch + column];
   }
 }
 
@@ -75,8 +78,12 @@ inline void transpose(const uint16_t* from, size_t from_pitch, uint16_t* to, siz
 
 HWY_INLINE Shorts as_shorts(Words v) { return hn::BitCast(kShorts, v); }
 HWY_INLINE Words as_words(Shorts v) { return hn::BitCast(kWords, v); }
-HWY_INLINE Shorts low_of(const Wide& v) { return hn::OddEven(as_shorts(hn::ShiftLeft<16>(v[1])), as_shorts(v[0])); }
-HWY_INLINE Shorts high_of(const Wide& v) { return hn::OddEven(as_shorts(v[1]), as_shorts(hn::ShiftRight<16>(v[0]))); }
+HWY_INLINE Shorts low_of(const Wide& v) {
+  return hn::OddEven(as_shorts(hn::ShiftLeft<16>(v[1])), as_shorts(v[0]));
+}
+HWY_INLINE Shorts high_of(const Wide& v) {
+  return hn::OddEven(as_shorts(v[1]), as_shorts(hn::ShiftRight<16>(v[0])));
+}
 HWY_INLINE Wide joined(Shorts low, Shorts high) {
   const Wide both{as_words(low), as_words(high)};
   return {as_words(low_of(both)), as_words(high_of(both))};
@@ -86,8 +93,9 @@ HWY_INLINE Words subtract_shorts(Words a, Words b) { return as_words(as_shorts(a
 // Each lane is two signed halves. Returns the sum of their two products.
 HWY_INLINE Words multiply_pairs(Words a, Words b) {
   auto second = hn::Zero(kSignedWords);
-  const auto first = hn::ReorderWidenMulAccumulate(kSignedWords, hn::BitCast(kSignedShorts, a),
-                                                   hn::BitCast(kSignedShorts, b), hn::Zero(kSignedWords), second);
+  const auto first =
+      hn::ReorderWidenMulAccumulate(kSignedWords, hn::BitCast(kSignedShorts, a),
+                                    hn::BitCast(kSignedShorts, b), hn::Zero(kSignedWords), second);
   return hn::BitCast(kWords, hn::RearrangeToOddPlusEven(first, second));
 }
 
@@ -118,7 +126,8 @@ HWY_INLINE Shorts expand(Choice choice, const uint16_t*& words) {
 HWY_INLINE void push_front(Shorts v, Choice choice, uint16_t*& words) {
   const size_t count = hn::CountTrue(kShorts, choice);
   words -= count;
-  hn::BlendedStore(Shorts{_mm512_mask_compress_epi16(v.raw, choice.raw, v.raw)}, hn::FirstN(kShorts, count), kShorts, words);
+  hn::BlendedStore(Shorts{_mm512_mask_compress_epi16(v.raw, choice.raw, v.raw)}, hn::FirstN(kShorts, count),
+                   kShorts, words);
 }
 
 #else
@@ -150,20 +159,25 @@ HWY_INLINE hn::Vec<D> expand_blocks(D d, uint32_t bits, const uint16_t*& words) 
     return hn::Combine(d, expand_blocks(hn::Half<D>(), bits >> hn::MaxLanes(d) / 2, words), lower);
   }
 }
-HWY_INLINE Shorts expand(Choice choice, const uint16_t*& words) { return expand_blocks(kShorts, bits_of(choice), words); }
+HWY_INLINE Shorts expand(Choice choice, const uint16_t*& words) {
+  return expand_blocks(kShorts, bits_of(choice), words);
+}
 
 template <class V>
 HWY_INLINE void push_blocks(V v, uint32_t bits, uint16_t*& words) {
   const hn::DFromV<V> d;
   if constexpr (hn::MaxLanes(d) == kBlockLanes) {
-    hn::StoreU(hn::TableLookupBytes(v, hn::Load(d, kBlockShuffles.packing[bits & 255].data())), d, words - kBlockLanes);
+    hn::StoreU(hn::TableLookupBytes(v, hn::Load(d, kBlockShuffles.packing[bits & 255].data())), d,
+               words - kBlockLanes);
     words -= hwy::PopCount(bits & 255);
   } else {
     push_blocks(hn::UpperHalf(hn::Half<decltype(d)>(), v), bits >> hn::MaxLanes(d) / 2, words);
     push_blocks(hn::LowerHalf(v), bits, words);
   }
 }
-HWY_INLINE void push_front(Shorts v, Choice choice, uint16_t*& words) { push_blocks(v, bits_of(choice), words); }
+HWY_INLINE void push_front(Shorts v, Choice choice, uint16_t*& words) {
+  push_blocks(v, bits_of(choice), words);
+}
 
 #endif
 
@@ -193,7 +207,8 @@ inline void transpose(const uint16_t* from, size_t from_pitch, uint16_t* to, siz
                 hn::InterleaveLower(rows[3], rows[7]), hn::InterleaveUpper(kShorts, rows[3], rows[7])};
       }
 #pragma GCC unroll 8
-      for (size_t i = 0; i < kBlockLanes; ++i) store_blocks(rows[i], to + (column + i) * to_pitch + row, to_pitch);
+      for (size_t i = 0; i < kBlockLanes; ++i)
+        store_blocks(rows[i], to + (column + i) * to_pitch + row, to_pitch);
     }
   }
 }
@@ -240,7 +255,8 @@ HWY_INLINE Shorts first_escape_slot(const WaveTables& tables, Shorts context) {
                           short_at(&tables.escapes[first], context));
   };
   const Choice second = hn::TestBit(context, all(128));
-  return hn::IfThenElse(hn::TestBit(context, all(256)), hn::IfThenElse(second, among_two(384), among_two(256)),
+  return hn::IfThenElse(hn::TestBit(context, all(256)),
+                        hn::IfThenElse(second, among_two(384), among_two(256)),
                         hn::IfThenElse(second, among_two(128), among_two(0)));
 }
 
@@ -251,7 +267,8 @@ HWY_INLINE Range search_tokens(const WaveTables& tables, Shorts context, IsLower
   starts.front() = all(0);
   starts.back() = all(kWaveSlots);
 #pragma GCC unroll 16
-  for (size_t token = 1; token < kWaveTokens; ++token) starts[token] = short_at(tables.by_token[token].data(), context);
+  for (size_t token = 1; token < kWaveTokens; ++token)
+    starts[token] = short_at(tables.by_token[token].data(), context);
 #pragma GCC unroll 4
   for (size_t round = 0; round < 4; ++round) {
     const size_t half = kWaveTokens / 2 >> round;
@@ -263,7 +280,9 @@ HWY_INLINE Range search_tokens(const WaveTables& tables, Shorts context, IsLower
 }
 
 HWY_INLINE Range range_of_token(const WaveTables& tables, Shorts context, Shorts token) {
-  return search_tokens(tables, context, [&](Shorts /*middle*/, size_t half) HWY_ATTR { return (token & all(half)) == all(0); });
+  return search_tokens(tables, context, [&](Shorts /*middle*/, size_t half) HWY_ATTR {
+    return (token & all(half)) == all(0);
+  });
 }
 
 HWY_INLINE Range range_at_slot(const WaveTables& tables, Shorts context, Shorts slot, Shorts& token) {
@@ -280,7 +299,8 @@ HWY_INLINE Range range_at_slot(const WaveTables& tables, Shorts context, Shorts 
 HWY_INLINE Words weight_at(const std::array<uint32_t, kWaveZones>& table, Words zone) {
   if constexpr (2 * hn::MaxLanes(kWords) == kWaveZones) {
     const auto index = hn::IndicesFromVec(kWords, zone & hn::Set(kWords, 7));
-    return hn::IfThenElse(hn::TestBit(zone, hn::Set(kWords, 8)), hn::TableLookupLanes(hn::Load(kWords, &table[8]), index),
+    return hn::IfThenElse(hn::TestBit(zone, hn::Set(kWords, 8)),
+                          hn::TableLookupLanes(hn::Load(kWords, &table[8]), index),
                           hn::TableLookupLanes(hn::Load(kWords, table.data()), index));
   } else {
     return hn::GatherIndex(kWords, table.data(), hn::BitCast(kSignedWords, zone));

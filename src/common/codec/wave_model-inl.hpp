@@ -1,8 +1,8 @@
 // What the wave coding's writer and reader both do: walk the chunk, and predict each step's cells from the
 // earlier ones. Highway includes this once for each target, so it has a toggling guard.
 //
-// At time t, lane y is at cell t - 2y of its row of the sheet. So each neighbour is at a fixed distance in time
-// and in lanes, and the cells of one time do not depend on each other.
+// At time t, lane y is at cell t - 2y of its row of the sheet. So each neighbour is at a fixed distance in
+// time and in lanes, and the cells of one time do not depend on each other.
 #if defined(TIDEPOOL_CODEC_WAVE_MODEL_INL) == defined(HWY_TARGET_TOGGLE)
 #ifdef TIDEPOOL_CODEC_WAVE_MODEL_INL
 #undef TIDEPOOL_CODEC_WAVE_MODEL_INL
@@ -22,7 +22,9 @@ struct Prediction {
   Shorts distance;  // From `code`, in 64ths.
   Shorts context;
 
-  [[nodiscard]] HWY_INLINE Shorts number_of(Shorts actual) const { return zigzag(((code - actual) ^ flip) - flip); }
+  [[nodiscard]] HWY_INLINE Shorts number_of(Shorts actual) const {
+    return zigzag(((code - actual) ^ flip) - flip);
+  }
 
   [[nodiscard]] HWY_INLINE Shorts code_of(Shorts number) const {
     const Shorts sign = ones_where(hn::TestBit(number, all(1))) ^ flip;
@@ -57,13 +59,15 @@ class Cells {
     const Wide sums = weighted_sums(model, zone);
     Wide raised;
 #pragma GCC unroll 2
-    for (size_t half = 0; half < kHalves; ++half) raised[half] = hn::ShiftLeft<16 - kWaveWeightBits>(sums[half]);
+    for (size_t half = 0; half < kHalves; ++half)
+      raised[half] = hn::ShiftLeft<16 - kWaveWeightBits>(sums[half]);
     const Shorts fraction = low_of(raised);
     const Shorts flip = hn::Not(sign_of(fraction));
     const Shorts distance = hn::ShiftRight<10>(fraction ^ flip) & all(31);
     const Shorts level = level_of_errors();
     return {high_of(raised), flip, distance,
-            hn::Min(level + all(kSplitContexts - kSplitLevels), hn::ShiftLeft<2>(level) + hn::ShiftRight<3>(distance))};
+            hn::Min(level + all(kSplitContexts - kSplitLevels),
+                    hn::ShiftLeft<2>(level) + hn::ShiftRight<3>(distance))};
   }
 
   // To its neighbours an escape has the code before it, and a place with no cell has zero.
@@ -76,7 +80,8 @@ class Cells {
   }
 
   HWY_INLINE void keep_marks(Choice is_escape) const {
-    hn::Store(hn::ShiftLeft<1>(marks({0, 0, -1})) - ones_where(is_escape), kShorts, shorts_of({}, WaveHistory::kMarks));
+    hn::Store(hn::ShiftLeft<1>(marks({0, 0, -1})) - ones_where(is_escape), kShorts,
+              shorts_of({}, WaveHistory::kMarks));
   }
 
  private:
@@ -89,7 +94,8 @@ class Cells {
   [[nodiscard]] HWY_INLINE uint32_t* pairs_at(Neighbour to, size_t half) const {
     const size_t odd = kLanes == 1 ? lane_ % 2 : 0;
     const int lane = static_cast<int>(odd + half) + to.y;
-    return reinterpret_cast<uint32_t*>(row_of(to) + ((lane & 1) * moment_.section + lane_ - odd)) + (lane >> 1);
+    return reinterpret_cast<uint32_t*>(row_of(to) + ((lane & 1) * moment_.section + lane_ - odd)) +
+           (lane >> 1);
   }
   [[nodiscard]] HWY_INLINE Wide pairs(Neighbour to) const {
     Wide both;
@@ -98,9 +104,13 @@ class Cells {
     return both;
   }
   [[nodiscard]] HWY_INLINE Shorts code_of(Neighbour to) const { return low_of(pairs(to)); }
-  [[nodiscard]] HWY_INLINE Shorts error(Neighbour to) const { return shorts_at(shorts_of(to, WaveHistory::kErrors)); }
+  [[nodiscard]] HWY_INLINE Shorts error(Neighbour to) const {
+    return shorts_at(shorts_of(to, WaveHistory::kErrors));
+  }
   // The neighbour's mark, and in higher bits those to its left.
-  [[nodiscard]] HWY_INLINE Shorts marks(Neighbour to) const { return shorts_at(shorts_of(to, WaveHistory::kMarks)); }
+  [[nodiscard]] HWY_INLINE Shorts marks(Neighbour to) const {
+    return shorts_at(shorts_of(to, WaveHistory::kMarks));
+  }
 
   // The nearest pairs come last, since they are the last to be known.
   template <class Term>
@@ -117,14 +127,17 @@ class Cells {
   }
 
   // Codes that wrap around are taken relative to a near one.
-  [[nodiscard]] HWY_NOINLINE static Wide sum_of_differences(Cells cells, const WaveModel& model, Shorts zone) {
-    const Shorts near = hn::IfThenElse(zone == all(kFirstColumnZone), cells.code_of({-1, 0, 0}), cells.code_of({0, 0, -1}));
+  [[nodiscard]] HWY_NOINLINE static Wide sum_of_differences(Cells cells, const WaveModel& model,
+                                                            Shorts zone) {
+    const Shorts near =
+        hn::IfThenElse(zone == all(kFirstColumnZone), cells.code_of({-1, 0, 0}), cells.code_of({0, 0, -1}));
     const Wide zones = widened(zone);
     const Wide twice = joined(near, near);
     Wide sums = cells.sum_of([&](size_t pair, size_t half, Words codes) HWY_ATTR {
       return multiply_pairs(weight_at(model.weights[pair], zones[half]), subtract_shorts(codes, twice[half]));
     });
-    for (size_t half = 0; half < kHalves; ++half) sums[half] += hn::ShiftLeft<kWaveWeightBits>(widened(near)[half]);
+    for (size_t half = 0; half < kHalves; ++half)
+      sums[half] += hn::ShiftLeft<kWaveWeightBits>(widened(near)[half]);
     return sums;
   }
 
@@ -146,10 +159,12 @@ class Cells {
     const auto mean = [](Shorts a, Shorts b) HWY_ATTR { return hn::AverageRound(a, b); };
     const Shorts behind = mean(mean(error({-1, 0, 0}), mean(error({-1, 0, 1}), error({-1, 0, -1}))),
                                mean(error({-1, -1, 0}), error({-1, 1, 0})));
-    const Shorts far = mean(mean(error({0, 0, -2}), error({0, -2, 0})), mean(error({0, -1, -1}), error({0, -1, 1})));
+    const Shorts far =
+        mean(mean(error({0, 0, -2}), error({0, -2, 0})), mean(error({0, -1, -1}), error({0, -1, 1})));
     Wide floats = widened(mean(mean(behind, far), mean(error({0, -1, 0}), error({0, 0, -1}))) + all(2));
 #pragma GCC unroll 2
-    for (Words& half : floats) half = hn::BitCast(kWords, hn::ConvertTo(kFloats, hn::BitCast(kSignedWords, half)));
+    for (Words& half : floats)
+      half = hn::BitCast(kWords, hn::ConvertTo(kFloats, hn::BitCast(kSignedWords, half)));
     return hn::ShiftRight<6>(high_of(floats)) - all(std::bit_cast<uint32_t>(2.0F) >> 22);
   }
 

@@ -30,7 +30,8 @@ struct StepReader {
     for (size_t part = 0; part < kParts; ++part) {
       const Cells cells(moment, lane + part * kLanes);
       zones[part] = cells.zone();
-      escapes[part] = model.has_escapes ? read_marks(cells, zones[part] != all(0), states[part]) : all(0) != all(0);
+      escapes[part] =
+          model.has_escapes ? read_marks(cells, zones[part] != all(0), states[part]) : all(0) != all(0);
       zones[part] = hn::IfThenZeroElse(escapes[part], zones[part]);
       coded |= zones[part];
     }
@@ -40,7 +41,8 @@ struct StepReader {
 #pragma GCC unroll 2
     for (size_t part = 0; part < kParts; ++part) {
       const Shorts code = predictions[part].code_of(numbers[part]);
-      Cells(moment, lane + part * kLanes).keep(zones[part] != all(0), escapes[part], code, predictions[part].error_of(numbers[part]));
+      Cells(moment, lane + part * kLanes)
+          .keep(zones[part] != all(0), escapes[part], code, predictions[part].error_of(numbers[part]));
       hn::Store(hn::IfThenElse(escapes[part], all(kEscapeMark), code), kShorts, codes + part * kLanes);
     }
   }
@@ -63,7 +65,8 @@ struct StepReader {
       const Shorts context = predictions[part].context;
       const Choice is_coded = zones[part] != all(0);
       Shorts token;
-      states[part].take(only_for(is_coded, range_at_slot(tables, context, states[part].slot(), token)), words);
+      states[part].take(only_for(is_coded, range_at_slot(tables, context, states[part].slot(), token)),
+                        words);
       numbers[part] = least_number_of(token, context);
       counts[part] = hn::IfThenElseZero(is_coded, plain_bits_of(token, context));
       most |= counts[part];
@@ -75,7 +78,8 @@ struct StepReader {
     if (!any(is_less(all(kMostBitsAtOnce), most))) return;
 #pragma GCC unroll 2
     for (size_t part = 0; part < kParts; ++part)
-      numbers[part] += hn::ShiftLeft<kMostBitsAtOnce>(states[part].take_bits(hn::ShiftRight<4>(counts[part]), words));
+      numbers[part] +=
+          hn::ShiftLeft<kMostBitsAtOnce>(states[part].take_bits(hn::ShiftRight<4>(counts[part]), words));
   }
 };
 

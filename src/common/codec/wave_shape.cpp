@@ -47,8 +47,8 @@ template <class Visit>
 void WaveShape::each_row(Visit visit) const {
   for (size_t z = 0; z < planes; ++z) {
     // When folded, the planes are the cells of both other axes, which may lie on either side of the long one.
-    const size_t plane = is_folded ? z / strides_[2] * strides_[2] * folded_length_ + z % strides_[2]
-                                   : z * strides_[0];
+    const size_t plane =
+        is_folded ? z / strides_[2] * strides_[2] * folded_length_ + z % strides_[2] : z * strides_[0];
     for (size_t y = 0; y < rows; ++y) {
       visit(plane + y * strides_[1], y * pitch() + z * columns,
             is_folded ? std::min(columns, folded_length_ - y * columns) : columns);

@@ -1,5 +1,5 @@
-// The wave coding works on 32 rows at once, so it needs an axis with many rows, which a thin chunk may have in
-// another place, or not at all. This gives every chunk such a shape. The extent alone decides it.
+// The wave coding works on 32 rows at once, so it needs an axis with many rows, which a thin chunk may have
+// in another place, or not at all. This gives every chunk such a shape. The extent alone decides it.
 #pragma once
 
 #include "common/base/box.hpp"
@@ -33,7 +33,8 @@ class WaveShape {
     return round_up(lane_cells() + kLaneLag * kGroupLanes + 2, kGroupLanes);
   }
 
-  // From one lane of a sheet to the next. An odd number of cache lines spreads the lanes over the cache's sets.
+  // From one lane of a sheet to the next. An odd number of cache lines spreads the lanes over the cache's
+  // sets.
   [[nodiscard]] size_t pitch() const { return (group_steps() / kGroupLanes | 1) * kGroupLanes; }
   [[nodiscard]] size_t sheet_cells() const { return groups() * kGroupLanes * pitch(); }
 

@@ -19,7 +19,8 @@ HWY_INLINE Range only_for(Choice lanes, Range range) {
 }
 
 HWY_INLINE Range range_of_mark(Choice is_escape, Shorts first_escape) {
-  return {hn::IfThenElseZero(is_escape, first_escape), hn::IfThenElse(is_escape, all(kWaveSlots), first_escape)};
+  return {hn::IfThenElseZero(is_escape, first_escape),
+          hn::IfThenElse(is_escape, all(kWaveSlots), first_escape)};
 }
 
 constexpr uint16_t kMostBitsAtOnce = 15;
@@ -57,8 +58,10 @@ struct States {
 #pragma GCC unroll 2
     for (size_t half = 0; half < kHalves; ++half) {
       // The quotient is under 2^18, so this is exact or one short.
-      const auto inverse = hn::Set(kFloats, 0.999999F) / hn::ConvertTo(kFloats, hn::BitCast(kSignedWords, sizes[half]));
-      const Words quotient = hn::BitCast(kWords, hn::ConvertTo(kSignedWords, hn::ConvertTo(kFloats, states[half]) * inverse));
+      const auto inverse =
+          hn::Set(kFloats, 0.999999F) / hn::ConvertTo(kFloats, hn::BitCast(kSignedWords, sizes[half]));
+      const Words quotient =
+          hn::BitCast(kWords, hn::ConvertTo(kSignedWords, hn::ConvertTo(kFloats, states[half]) * inverse));
       const Words others = hn::Set(kWords, kWaveSlots) - sizes[half];
       const Words rest = states[half] - quotient * sizes[half];
       const auto is_exact = hn::BitCast(kSignedWords, rest) < hn::BitCast(kSignedWords, sizes[half]);
@@ -91,20 +94,27 @@ struct States {
 };
 
 // How many low bits a number loses in a context.
-HWY_INLINE Shorts shift_of(Shorts context) { return hn::ShiftRight<1>(hn::SaturatedSub(context, all(kSplitContexts - 2))); }
+HWY_INLINE Shorts shift_of(Shorts context) {
+  return hn::ShiftRight<1>(hn::SaturatedSub(context, all(kSplitContexts - 2)));
+}
 
 HWY_INLINE Shorts token_of(Shorts number, Shorts context) {
   alignas(16) static constexpr TokenBytes kUpTo15{0, 1, 2, 3, 4, 5, 6, 7, 8, 8, 9, 9, 10, 10, 10, 10};
   alignas(16) static constexpr TokenBytes kMoreByEights{0, 0, 1, 2, 3, 3, 3, 3, 4, 4, 4, 4, 4, 4, 4, 4};
   const Shorts top = hn::Min(shifted_right(number, shift_of(context)), all(kLeastOfLastToken));
-  return byte_at(kUpTo15, hn::Min(top, all(15))) + byte_at(kMoreByEights, hn::Min(hn::ShiftRight<3>(top), all(15))) -
+  return byte_at(kUpTo15, hn::Min(top, all(15))) +
+         byte_at(kMoreByEights, hn::Min(hn::ShiftRight<3>(top), all(15))) -
          ones_where(top == all(kLeastOfLastToken));
 }
 
-HWY_INLINE Shorts least_number_of(Shorts token, Shorts context) { return shifted_left(byte_at(kLeastOfToken, token), shift_of(context)); }
+HWY_INLINE Shorts least_number_of(Shorts token, Shorts context) {
+  return shifted_left(byte_at(kLeastOfToken, token), shift_of(context));
+}
 
 // Over kMostBitsAtOnce stands for 16.
-HWY_INLINE Shorts plain_bits_of(Shorts token, Shorts context) { return byte_at(kPlainBitsOfToken, token) + shift_of(context); }
+HWY_INLINE Shorts plain_bits_of(Shorts token, Shorts context) {
+  return byte_at(kPlainBitsOfToken, token) + shift_of(context);
+}
 
 }  // namespace tp::codec::HWY_NAMESPACE::wave
 HWY_AFTER_NAMESPACE();

@@ -26,7 +26,9 @@ WaveDistribution make_distribution(size_t family, Shape shape) {
   const int unit = is_split ? 1 : 2;
   const double scale = std::ldexp(kSixthsOfOctave[shape.scale % 6] * unit, shape.scale / 6 - 12);
   const double centre = is_split ? (static_cast<double>(family) + 0.5) / 8 : 0.25;
-  const auto below = [&](int residual) { return student_share((residual - 0.5 - centre) / scale, shape.tail); };
+  const auto below = [&](int residual) {
+    return student_share((residual - 0.5 - centre) / scale, shape.tail);
+  };
   WaveDistribution made{};
   made.starts.back() = kWaveSlots;
   for (size_t token = 1; token < kWaveTokens; ++token) {
@@ -36,7 +38,8 @@ WaveDistribution make_distribution(size_t family, Shape shape) {
     made.starts[token] = std::max<uint16_t>(token + slots, made.starts[token - 1] + 1);
   }
   for (size_t token = 0; token < kWaveTokens; ++token)
-    made.costs[token] = cost_of_slots((made.starts[token + 1] - made.starts[token]) << (kSlotBits - kWaveSlotBits));
+    made.costs[token] =
+        cost_of_slots((made.starts[token + 1] - made.starts[token]) << (kSlotBits - kWaveSlotBits));
   return made;
 }
 
@@ -56,11 +59,13 @@ Shape usual_shape(size_t context) {
 // The cost has one valley, so it walks downhill. A change of tail goes with a change of scale.
 Shape cheapest_shape(size_t context, const std::array<uint32_t, kWaveTokens>& counts, Shape best) {
   const auto cost_of = [&](Shape shape) {
-    if (shape.scale < 0 || shape.scale >= kWaveScales || shape.tail < 0 || shape.tail >= kWaveTails) return UINT32_MAX;
+    if (shape.scale < 0 || shape.scale >= kWaveScales || shape.tail < 0 || shape.tail >= kWaveTails)
+      return UINT32_MAX;
     return std::inner_product(counts.begin(), counts.end(), distribution(context, shape).costs.begin(), 0U);
   };
   uint32_t least = cost_of(best);
-  constexpr std::array<Shape, 10> kMoves{{{4, 0}, {-4, 0}, {1, 0}, {-1, 0}, {0, 1}, {0, -1}, {1, 1}, {-1, -1}, {3, 1}, {-3, -1}}};
+  constexpr std::array<Shape, 10> kMoves{
+      {{4, 0}, {-4, 0}, {1, 0}, {-1, 0}, {0, 1}, {0, -1}, {1, 1}, {-1, -1}, {3, 1}, {-3, -1}}};
   for (size_t move = 0, failed = 0; failed < kMoves.size();) {
     const Shape next{best.scale + kMoves[move].scale, best.tail + kMoves[move].tail};
     if (const uint32_t cost = cost_of(next); cost < least) {
@@ -96,7 +101,8 @@ unsigned nearest_odds(uint64_t coded, uint64_t escapes) {
 // For a context that the samples missed, the cells to the left, above and behind vote.
 unsigned usual_odds(size_t context) { return 20 - 4 * (context & 1) - (context & 4) - (context >> 5 & 1); }
 
-// Each shape is sent as a change from the one that `shape_of` is given: the last in its family, a level higher.
+// Each shape is sent as a change from the one that `shape_of` is given: the last in its family, a level
+// higher.
 template <class ShapeOf, class OddsOf>
 WaveTables wave_tables(bool has_escapes, ShapeOf shape_of, OddsOf odds_of) {
   WaveTables tables;

@@ -78,9 +78,11 @@ std::vector<int32_t> fit_wave_zone(const WaveShape& shape, const WaveZone& zone,
   const size_t stride = strides[across ? 1 : 2];
   Fit fit(zone.taps.size() - 1);
   const auto take = [&](size_t z, size_t y, size_t x, size_t length) {
-    const size_t at = (zone.start[0] + z) * strides[0] + (zone.start[1] + y) * strides[1] + zone.start[2] + x * stride;
+    const size_t at =
+        (zone.start[0] + z) * strides[0] + (zone.start[1] + y) * strides[1] + zone.start[2] + x * stride;
     std::array<uint8_t, kRunCells> skipped{};
-    for (size_t i = 0; marked != nullptr && i < length; ++i) skipped[i] = marked[at + i * stride] == kEscapeMark ? 1 : 0;
+    for (size_t i = 0; marked != nullptr && i < length; ++i)
+      skipped[i] = marked[at + i * stride] == kEscapeMark ? 1 : 0;
     if (static_cast<size_t>(std::ranges::count(skipped, 1)) == length) return;
     const uint16_t* anchor = codes + at + offset_of(0);
     float* __restrict target = fit.target();
@@ -111,11 +113,13 @@ WaveWeights wave_weights(const WaveShape& shape, Corrections corrections_of) {
     for (const size_t tap : zone.taps) weights[tap] = lorenzo_weight_of(tap_at(tap)) * (1 << kWaveWeightBits);
     const std::vector<int32_t> corrections = zone.is_fitted() ? corrections_of(zone) : std::vector<int32_t>();
     for (size_t k = 0; k < corrections.size(); ++k) {
-      const uint16_t weight = static_cast<uint32_t>(corrections[k]) << (kWaveWeightBits - zone.fraction_bits());
+      const uint16_t weight = static_cast<uint32_t>(corrections[k])
+                              << (kWaveWeightBits - zone.fraction_bits());
       weights[zone.taps[k + 1]] += weight;
       weights[zone.taps[0]] -= weight;
     }
-    for (size_t pair = 0; pair < packed.size(); ++pair) packed[pair][index] = load<uint32_t>(&weights[2 * pair]);
+    for (size_t pair = 0; pair < packed.size(); ++pair)
+      packed[pair][index] = load<uint32_t>(&weights[2 * pair]);
   }
   return packed;
 }
@@ -132,8 +136,9 @@ WaveWeights fit_wave_weights(const WaveShape& shape, const uint16_t* codes, cons
 }
 
 WaveWeights read_wave_weights(const WaveShape& shape, BitReader& bits) {
-  return wave_weights(
-      shape, [&](const WaveZone& zone) { return get_weights(zone.taps.size() - 1, zone.fraction_bits(), bits); });
+  return wave_weights(shape, [&](const WaveZone& zone) {
+    return get_weights(zone.taps.size() - 1, zone.fraction_bits(), bits);
+  });
 }
 
 }  // namespace tp::codec

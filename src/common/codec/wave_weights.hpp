@@ -1,5 +1,5 @@
-// The wave coding's predictor: Lorenzo's, with corrections that are fitted to the chunk. A cell at an edge lacks
-// some neighbours, so each kind of edge is a *zone* with weights of its own.
+// The wave coding's predictor: Lorenzo's, with corrections that are fitted to the chunk. A cell at an edge
+// lacks some neighbours, so each kind of edge is a *zone* with weights of its own.
 #pragma once
 
 #include "common/codec/bit_stream.hpp"

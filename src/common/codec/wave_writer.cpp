@@ -45,7 +45,8 @@ struct Notes {
     const size_t at = step * kGroupLanes + part * kLanes;
     const Shorts symbol = shorts_at(symbols + at);
     return {symbol != all(kNoSymbol), hn::ShiftRight<kNumberBits>(symbol),
-            kinds[step] == StepKind::kLargeNumbers ? shorts_at(numbers + at) : symbol & all((1U << kNumberBits) - 1)};
+            kinds[step] == StepKind::kLargeNumbers ? shorts_at(numbers + at)
+                                                   : symbol & all((1U << kNumberBits) - 1)};
   }
 };
 
@@ -80,7 +81,10 @@ struct StepNoter {
         const Prediction prediction = cells.predict(model, zone);
         numbers[part] = hn::IfThenElseZero(is_coded, prediction.number_of(code));
         error = prediction.error_of(numbers[part]);
-        symbol = hn::IfThenElse(is_coded, hn::ShiftLeft<kNumberBits>(prediction.context) | (numbers[part] & all((1U << kNumberBits) - 1)), symbol);
+        symbol = hn::IfThenElse(
+            is_coded,
+            hn::ShiftLeft<kNumberBits>(prediction.context) | (numbers[part] & all((1U << kNumberBits) - 1)),
+            symbol);
       }
       cells.keep(is_coded, is_escape, code, error);
       hn::Store(symbol, kShorts, notes.symbols + at);
@@ -98,7 +102,8 @@ struct StepNoter {
   }
 };
 
-HWY_NOINLINE void note_steps(const WaveShape& shape, const WaveModel& model, const uint16_t* sheet, const Notes& notes) {
+HWY_NOINLINE void note_steps(const WaveShape& shape, const WaveModel& model, const uint16_t* sheet,
+                             const Notes& notes) {
   StepNoter noter{model, notes};
   walk<false>(shape, model.has_escapes, sheet, noter);
 }
@@ -141,7 +146,8 @@ HWY_INLINE void put_numbers(const Notes& notes, size_t step, const WaveTables& t
     if (any(is_less(all(kMostBitsAtOnce), most))) {
 #pragma GCC unroll 2
       for (size_t left = kParts; left > 0; --left)
-        states[left - 1].put_bits(hn::ShiftRight<kMostBitsAtOnce>(plain[left - 1]), hn::ShiftRight<4>(counts[left - 1]), words);
+        states[left - 1].put_bits(hn::ShiftRight<kMostBitsAtOnce>(plain[left - 1]),
+                                  hn::ShiftRight<4>(counts[left - 1]), words);
     }
 #pragma GCC unroll 2
     for (size_t left = kParts; left > 0; --left)
@@ -152,7 +158,8 @@ HWY_INLINE void put_numbers(const Notes& notes, size_t step, const WaveTables& t
 }
 
 // Returns the first word.
-HWY_NOINLINE uint16_t* put_steps(const Notes notes, size_t steps, bool has_escapes, const WaveTables& tables, uint16_t* words) {
+HWY_NOINLINE uint16_t* put_steps(const Notes notes, size_t steps, bool has_escapes, const WaveTables& tables,
+                                 uint16_t* words) {
   Group<States> states;
 #pragma GCC unroll 2
   for (States& state : states) state = {all(0), all(1)};
@@ -163,7 +170,9 @@ HWY_NOINLINE uint16_t* put_steps(const Notes notes, size_t steps, bool has_escap
     for (size_t left = kParts; left > 0; --left) {
       const Shorts mark = shorts_at(notes.marks + step * kGroupLanes + (left - 1) * kLanes);
       const Shorts first_escape = first_escape_slot(tables, mark & all(kMarkContexts - 1));
-      states[left - 1].put(only_for(mark != all(kNoSymbol), range_of_mark(hn::TestBit(mark, all(kMarkContexts)), first_escape)), words);
+      states[left - 1].put(only_for(mark != all(kNoSymbol),
+                                    range_of_mark(hn::TestBit(mark, all(kMarkContexts)), first_escape)),
+                           words);
     }
   }
   words -= 2 * kGroupLanes;
@@ -177,14 +186,16 @@ HWY_NOINLINE uint16_t* put_steps(const Notes notes, size_t steps, bool has_escap
 
 }  // namespace wave
 
-std::span<const uint16_t> write_sheet(const WaveShape& shape, const WaveModel& model, const uint16_t* sheet, BitWriter& bits) {
+std::span<const uint16_t> write_sheet(const WaveShape& shape, const WaveModel& model, const uint16_t* sheet,
+                                      BitWriter& bits) {
   wave::WriterMemory& memory = per_thread<wave::WriterMemory>();
   const size_t steps = shape.groups() * shape.group_steps();
   const size_t lanes = steps * kGroupLanes;
   const wave::Notes notes{memory.kinds.as<wave::StepKind>(steps), memory.symbols.as<uint16_t>(lanes),
                           memory.numbers.as<uint16_t>(lanes), memory.marks.as<uint16_t>(lanes)};
   wave::note_steps(shape, model, sheet, notes);
-  const WaveTables tables = choose_wave_tables(wave::count_samples(notes, steps, model.has_escapes), model.has_escapes, bits);
+  const WaveTables tables =
+      choose_wave_tables(wave::count_samples(notes, steps, model.has_escapes), model.has_escapes, bits);
   // A cell takes at most 14 bits for its mark, 14 for its token and 16 plain ones.
   const size_t room = 3 * (shape.rows * shape.lane_cells() + 2 * kGroupLanes);
   uint16_t* const end = memory.words.as<uint16_t>(room) + room;
@@ -199,8 +210,8 @@ namespace tp::codec {
 
 HWY_EXPORT(write_sheet);
 
-std::span<const uint16_t> write_wave(const WaveShape& shape, const uint16_t* codes, const uint16_t* marked, bool wraps,
-                                     BitWriter& bits) {
+std::span<const uint16_t> write_wave(const WaveShape& shape, const uint16_t* codes, const uint16_t* marked,
+                                     bool wraps, BitWriter& bits) {
   bits.put(wraps ? 1 : 0, 1);
   const WaveModel model{fit_wave_weights(shape, codes, marked, bits), marked != nullptr, wraps};
   return HWY_DYNAMIC_DISPATCH(write_sheet)(shape, model, marked == nullptr ? codes : marked, bits);

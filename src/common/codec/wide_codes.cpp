@@ -36,7 +36,8 @@ void follow_middles(const Middles middles, size_t cells, CodeAt code_at) {
     if (middles.has_marks && middle == kEscapeMark) continue;
     top += static_cast<int16_t>(middle - top);
     // Mostly it was right, and the next cell need not wait to know.
-    if (const Code found = (code_at(cell, top << shift) + half) >> shift; (found ^ top) << shift != 0) [[unlikely]]
+    if (const Code found = (code_at(cell, top << shift) + half) >> shift; (found ^ top) << shift != 0)
+        [[unlikely]]
       top = found;
   }
 }
@@ -47,7 +48,8 @@ template <class Code>
 unsigned take_middles(std::span<const Code> codes, const Extent& extent, uint16_t* middles) {
   const unsigned shift = shift_for(codes, extent);
   const Code half = Code{1} << shift >> 1;
-  std::ranges::transform(codes, middles, [=](Code code) { return static_cast<uint16_t>((code + half) >> shift); });
+  std::ranges::transform(codes, middles,
+                         [=](Code code) { return static_cast<uint16_t>((code + half) >> shift); });
   return shift;
 }
 

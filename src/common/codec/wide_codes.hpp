@@ -1,6 +1,6 @@
-// The wave coding takes 16 bits of a code. Of a wider code it takes the *middle*: the lowest 16 that still tell
-// how far a cell is from its neighbours. The bits below are mostly noise, and those above follow from the cell
-// before. The *rest* is what that leaves of the code, and is small.
+// The wave coding takes 16 bits of a code. Of a wider code it takes the *middle*: the lowest 16 that still
+// tell how far a cell is from its neighbours. The bits below are mostly noise, and those above follow from
+// the cell before. The *rest* is what that leaves of the code, and is small.
 #pragma once
 
 #include <span>

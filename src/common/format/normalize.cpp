@@ -90,7 +90,8 @@ Result<> check_integers(const FieldSpec& field) {
 
 Result<> check_encoding(const FieldSpec& field) {
   if (field.bound > BoundKind::kPointwise) return fail(Code::kInvalid, "its kind of error bound is unknown");
-  if (field.codec > CodecMode::kWave) return fail(Code::kInvalid, "its codec must be fast, small, wave or best");
+  if (field.codec > CodecMode::kWave)
+    return fail(Code::kInvalid, "its codec must be fast, small, wave or best");
   if (!std::isfinite(field.error) || field.error < 0) {
     return fail(Code::kInvalid, "its error bound must be finite and not negative, but is {}", field.error);
   }
