@@ -91,11 +91,13 @@ uint64_t Placer::unsent_bytes(const StepName& step, const RecordKey& key) const 
   return job->second.size - sent;
 }
 
-std::string Placer::trouble(const RunId& run) const {
+Trouble Placer::trouble(const RunId& run) const {
   for (const auto& [serial, job] : jobs_) {
     if (job.piece.run.id == run && !job.trouble.empty()) return job.trouble;
   }
-  return {};
+  const auto is_on_its_way = [](const auto& item) { return !item.second.flight.has_arrived(); };
+  if (copies_.empty() || std::ranges::any_of(copies_, is_on_its_way)) return {};
+  return {WaitCause::kHelpersBusy, "the helpers have yet to check and sync what they were sent"};
 }
 
 std::map<RunId, StepIndex> Placer::refused_steps() const {
@@ -228,8 +230,11 @@ void Placer::start_copy(Job& job) {
   }
   const char* const which = job.taken().size() < 2 ? "second" : "further";
   if (!to && apart)
-    return note_failure(job, fmt::format("no helper of another failure domain can take a {} copy", which));
-  if (!to) return note_failure(job, fmt::format("the pool has no other helper for a {} copy", which));
+    return note_failure(job, {WaitCause::kTooFewHelpers,
+                              fmt::format("no helper of another failure domain can take a {} copy", which)});
+  if (!to)
+    return note_failure(
+        job, {WaitCause::kTooFewHelpers, fmt::format("the pool has no other helper for a {} copy", which)});
   job.taken().push_back(*to);
   ++job.in_flight;
   routes_.note_begun(to->address, job.size + kMessageBytes);

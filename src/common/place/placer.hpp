@@ -8,6 +8,7 @@
 #include "common/async/peers.hpp"
 #include "common/place/flight.hpp"
 #include "common/place/routes.hpp"
+#include "common/protocol/cause.hpp"
 #include "common/protocol/window.hpp"
 
 namespace tp {
@@ -98,8 +99,8 @@ class Placer {
   [[nodiscard]] uint64_t waiting_bytes() const;  // Of pieces with a copy that has not left.
   // What every copy has yet to send of a piece that is this one block. 0 if there is no such piece.
   [[nodiscard]] uint64_t unsent_bytes(const StepName& step, const RecordKey& key) const;
-  // Why the run's oldest piece is not placed, if a helper has refused or failed it.
-  [[nodiscard]] std::string trouble(const RunId& run) const;
+  // Why the run's oldest piece is not placed, if a helper has refused, failed or kept it.
+  [[nodiscard]] Trouble trouble(const RunId& run) const;
   // The latest step of each run for which helpers keep saying that they have no room.
   [[nodiscard]] std::map<RunId, StepIndex> refused_steps() const;
 
@@ -130,7 +131,7 @@ class Placer {
     Instant began;
     Duration quickest_copy = Duration::max();  // From its offer to its receipt.
     Instant not_before;
-    std::string trouble;
+    Trouble trouble;
 
     std::vector<ViewEntry>& taken() { return piece.stripe ? piece.stripe->taken : piece.taken; }
     [[nodiscard]] bool lacks_a_copy() const { return holders.size() + in_flight < copies; }
@@ -179,9 +180,9 @@ class Placer {
   void take_receipts(Copies::iterator copy, const PieceAnswer& answer);
   void complete(Job& job);
   void tell_holders(const Job& job);
-  void put_off(Copies::iterator copy, Duration busy_for, std::string reason);
+  void put_off(Copies::iterator copy, Duration busy_for, Trouble reason);
   void give_up(Copies::iterator copy, const Error& why);
-  void note_failure(Job& job, std::string reason);
+  void note_failure(Job& job, Trouble reason);
 
   // In placer_hedging.cpp.
   void note_own_delay(Copy& copy);

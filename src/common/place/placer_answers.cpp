@@ -29,14 +29,15 @@ void Placer::on_answer(uint64_t number, Result<PieceAnswer> answer) {
   if (answer) hooks_.on_view(answer->view, copy->second.to);
   if (!answer && rpc_.is_open(copy->second.control)) ++job.refusals;
   if (answer && answer->not_now_ms > 0) {
-    put_off(copy, answer->not_now_ms * 1ms, "the helpers are busy with other blocks");
+    put_off(copy, answer->not_now_ms * 1ms,
+            {WaitCause::kHelpersBusy, "the helpers are busy with other blocks"});
   } else if (answer) {
     take_receipts(copy, *answer);
   } else if (answer.error().code == Code::kNotFound) {
     hooks_.on_unknown_run(job.piece.run.id);
-    put_off(copy, kQueueSlack, answer.error().message);
+    put_off(copy, kQueueSlack, Trouble::of(answer.error(), WaitCause::kLedger));
   } else if (answer.error().code == Code::kNoSpace) {  // A quota, of which every helper would say the same.
-    put_off(copy, kMostLate, answer.error().message);
+    put_off(copy, kMostLate, Trouble::of(answer.error(), WaitCause::kQuota));
   } else if (is_final(answer.error()) ||
              (!job.piece.parity_of.empty() && rpc_.is_open(copy->second.control))) {
     // Parity may be refused for another holder's sake, so that says nothing of this helper.
@@ -120,7 +121,7 @@ void Placer::tell_holders(const Job& job) {
 }
 
 // A busy helper means trying another. With more than may be faulty, the run waits for the first to be free.
-void Placer::put_off(Copies::iterator copy, Duration busy_for, std::string reason) {
+void Placer::put_off(Copies::iterator copy, Duration busy_for, Trouble reason) {
   Job& job = copy->second.job;
   // A helper's guess is poor early in a burst, so a sender waits at most a part of what it has waited.
   const Duration most = std::clamp((loop_.now() - job.piece.since) / kLateFactor, kRetryPause, kMostLate);
@@ -143,7 +144,7 @@ void Placer::give_up(Copies::iterator copy, const Error& why) {
   const bool is_news = !routes_.is_resting(copy->second.to, loop_.now());
   routes_.note_failed(copy->second.to, loop_.now());
   job.tried.insert(copy->second.to);
-  std::string reason = blame(copy->second.to, why);
+  Trouble reason{Trouble::of(why, WaitCause::kHelperFault).cause, blame(copy->second.to, why)};
   const Duration took = copy->second.flight.age(loop_.now());
   if (took > kLeastLate) job.slow_to_fail.insert(copy->second.to);
   end_copy(copy, false);
@@ -156,7 +157,7 @@ void Placer::give_up(Copies::iterator copy, const Error& why) {
   if (job.failures > routes_.failures() + 1) job.not_before += random_part(loop_, std::min(took, most));
 }
 
-void Placer::note_failure(Job& job, std::string reason) {
+void Placer::note_failure(Job& job, Trouble reason) {
   job.trouble = std::move(reason);
   job.not_before = loop_.now() + pause_after(++job.failures);
   hooks_.on_failure();

@@ -41,7 +41,8 @@ void Placer::ask_a_witness(Job& job) {
   std::ranges::transform(job.taken(), std::back_inserter(asked), &ViewEntry::address);
   const Address witness = routes_.for_call(job.piece.run, 0, asked, now);
   job.has_asked_a_witness = true;
-  if (job.trouble.empty() && !asked.empty()) job.trouble = fmt::format("{}: it is late", asked.front());
+  if (job.trouble.empty() && !asked.empty())
+    job.trouble = {WaitCause::kHelperFault, fmt::format("{}: it is late", asked.front())};
   if (witness.empty()) return;
   rpc_.call(peers_.link(witness), Ping{}, {kMostLate}, [this, now](const Result<NoReply>& /*answer*/) {
     if (loop_.now() - now < kLeastLate) heard_ = loop_.now();
@@ -153,7 +154,7 @@ void Placer::check(uint64_t number) {
   note_own_delay(copy);
   // No call waits on that link, so nothing else tells that its parts are lost.
   if (copy.bulk != 0 && !rpc_.is_open(copy.bulk) && !copy.flight.has_arrived()) {
-    copy.job.trouble = fmt::format("{}: the connection was closed", copy.to);
+    copy.job.trouble = {WaitCause::kHelperFault, fmt::format("{}: the connection was closed", copy.to)};
     recall(number, copy);
     end_copy(found, false);
     return pump();
@@ -193,7 +194,7 @@ void Placer::hedge(Copies::iterator found, Instant now) {
   if (!copy.flight.has_arrived()) ++job.stalls;
   routes_.note_failed(copy.to, now);
   if (!job.tried.empty() && !link_is_stale) job.tried.insert(copy.to);
-  job.trouble = fmt::format("{}: it is late", copy.to);
+  job.trouble = {WaitCause::kHelperFault, fmt::format("{}: it is late", copy.to)};
   // Bytes that have arrived take no room, nor can those that went with the offer be taken back. And the hedge
   // may well do worse. Where two copies must keep to different domains, it has to be known who is in the
   // race. But a large piece may be late on every disk, and would cost too much to send again.

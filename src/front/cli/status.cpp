@@ -62,9 +62,10 @@ Result<StatusReport> gather(const PoolFile& pool, const Options& options) {
     return fail(Code::kNotFound, "the pool has no simulation \"{}\"", options.simulation);
   if (!options.brief) add_statuses(client, report);
   report.etcd_pids = local::observe(options.pool, report.pool);
-  if (!options.brief && pool.credentials.user.empty()) {
-    Result<ServiceHealth> services = client.check_services();
-    report.checkup = {client.reports_of(report.pool), std::move(services)};
+  if (!options.brief) {
+    const bool is_of_pool = pool.credentials.user.empty();
+    Result<ServiceHealth> services = is_of_pool ? client.check_services() : ServiceHealth();
+    report.checkup = {client.reports_of(report.pool), std::move(services), is_of_pool};
     std::map<RunId, RunFigures> all = figures_of(report.checkup->reports);
     for (const auto& [id, figures] : all) {
       const bool is_wanted = options.simulation.empty() || id.name == options.simulation;

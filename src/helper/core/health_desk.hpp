@@ -15,7 +15,6 @@ class HealthDesk {
  public:
   HealthDesk(Node& node, StepClocks& clocks);
 
-  [[nodiscard]] std::vector<SenderState> senders() const { return senders_.states(); }
   // The part of a report that is about runs, for those that `who` may see.
   [[nodiscard]] HelperReport report_on_runs(const TrafficLog& traffic, const Principal& who) const;
 

@@ -61,10 +61,12 @@ class Helper::Parts {
       const FailureSetting now = std::max(given, node_.directory.failures_entry().setting);
       if (known < now) tell(known = now);
     });
-    node_.rpc.serve<GetHelperReport>(Access::kPoolKey,
-                                     [this](GetHelperReport /*request*/, const Caller& caller) {
-                                       search_.refresh([this, caller] { caller.reply(report()); });
-                                     });
+    node_.rpc.serve<GetHelperReport>(
+        Access::kAnyKey, [this](GetHelperReport /*request*/, const Caller& caller) {
+          if (!caller.principal().is_pool())
+            return caller.reply(health_desk_.report_on_runs(traffic_, caller.principal()));
+          search_.refresh([this, caller] { caller.reply(report()); });
+        });
     proof_.observe([this, tell = std::move(config.on_store_proved)]() mutable {
       if (tell && proof_.anchor() != Incarnation{}) std::exchange(tell, nullptr)();
       if (proof_.refusal()) give_up(*proof_.refusal());
@@ -72,6 +74,7 @@ class Helper::Parts {
   }
 
   std::function<std::vector<std::string>()> upkeep_waits;
+  std::function<HelperSetup()> setup;
 
   [[nodiscard]] bool serving() const {
     return node_.directory.is_active(node_.self.incarnation) && !node_.draining();
@@ -89,10 +92,11 @@ class Helper::Parts {
 
   [[nodiscard]] HelperReport report() const {
     const Instant now = node_.loop.now();
-    HelperReport report{.runs = traffic_.totals(now), .clock_ms = TrafficLog::clock_ms(now)};
-    report.backlogs = clocks_.backlogs(now);
-    report.senders = health_desk_.senders();
-    report.id = node_.self.id;
+    HelperReport report = health_desk_.report_on_runs(traffic_, {});
+    if (depot_.full()) report.staging = depot_.why_no_room();
+    report.store = proof_.trouble().empty() ? depot_.why_not_stored() : proof_.trouble();
+    report.shards = depot_.shard_log().recent(now);
+    if (setup) report.setup = setup();
     if (upkeep_waits) report.upkeep_waits = upkeep_waits();
     for (const Stranger& peer : network_.strangers())
       report.refused.push_back({peer.host, peer.wire_version});
@@ -238,6 +242,7 @@ UserMeter& Helper::users() { return parts_->users(); }
 void Helper::report_upkeep_waits(std::function<std::vector<std::string>()> source) {
   parts_->upkeep_waits = std::move(source);
 }
+void Helper::report_setup(std::function<HelperSetup()> source) { parts_->setup = std::move(source); }
 void Helper::on_upkeep_due(std::function<void(const RunId&)> listener) {
   parts_->assembler().on_upkeep_due = std::move(listener);
 }

@@ -68,6 +68,11 @@ class Depot {
   }
   // True if packs wait behind this step, and there is room for its blocks that others do not get.
   [[nodiscard]] bool takes_late(const StepName& step) const;
+  // Empty unless store_failing().
+  [[nodiscard]] Trouble why_not_stored() const;
+  // For when it is full(), or has no room for one user.
+  [[nodiscard]] Trouble why_no_room() const;
+  [[nodiscard]] const ShardLog& shard_log() const { return shard_log_; }
   [[nodiscard]] bool store_failing() const { return write_back_.store_failing(); }
   [[nodiscard]] bool store_is_down() const { return write_back_.is_stuck() && !write_back_.store_full(); }
   [[nodiscard]] bool store_full() const { return write_back_.store_full(); }
@@ -110,6 +115,7 @@ class Depot {
   LateFiles late_files_{node_};
   WriteBack write_back_;
   BurstWatch burst_;
+  const ShardLog& shard_log_ = write_back_.shards().log;
   Watchlist watchlist_;
   PartnerWatch watch_;
   ParityWatch parity_watch_;

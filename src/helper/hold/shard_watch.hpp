@@ -4,6 +4,7 @@
 
 #include "helper/hold/shard_routes.hpp"
 #include "helper/node/node.hpp"
+#include "helper/node/shard_log.hpp"
 
 namespace tp {
 
@@ -52,6 +53,8 @@ class ShardWatch {
   }
   // For a file that is no pack. It has no id unless the store has shards.
   [[nodiscard]] std::string name_on_a_shard(const std::string& name, uint64_t bytes) const;
+
+  ShardLog log;
 
  private:
   [[nodiscard]] Instant next_probe() const {

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "common/protocol/full_links.hpp"
+
 namespace tp {
 namespace {
 
@@ -233,7 +235,7 @@ Task<> Uplink::stage(Submitted& submitted, uint64_t ticket) {
 Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
   Waitlist::Block& block = submitted.block;
   for (;; room_.ring()) {
-    submitted.ledger_trouble.clear();
+    submitted.ledger_trouble = {};
     const Inbox<Result<Receipts>> placing = waitlist_.add(block);
     const Result<Receipts> receipts = co_await placing;
     waitlist_.settle(block);
@@ -242,7 +244,7 @@ Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
     if (block.is_decided) co_return Staged();
     const Instant placed = loop_.now();
     const PrepareBlocks::Block claim{{block.raw.slot, block.raw.digest}, *receipts};
-    submitted.ledger_trouble = kLedgerIsAsked;
+    submitted.ledger_trouble = {WaitCause::kLedger, kLedgerIsAsked};
     for (;;) {
       const Duration age = loop_.now() - placed;
       const Inbox<Result<Staged>> preparing = prepares_.ask(block.run, block.step, claim);
@@ -256,7 +258,7 @@ Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
         break;
       }
       if (staged || is_final(staged.error())) co_return staged;
-      submitted.ledger_trouble = staged.error().message;
+      submitted.ledger_trouble = Trouble::of(staged.error(), WaitCause::kLedger);
       co_await sleep(loop_, jittered(loop_, std::clamp(age / kLateFactor, kRetryPause, kMostLate)));
     }
   }
@@ -369,7 +371,7 @@ void Uplink::send_beat(LinkId link, const Rank& rank) {
   Beat beat{.wants_answer = rank.waits() && waitlist_.is_wary(),
             .every = beats_every_,
             .lacks_cores = lacks_cores_};
-  for (const auto& [ticket, submitted] : rank.blocks) beat.reasons[ticket] = reason(submitted);
+  for (const auto& [ticket, submitted] : rank.blocks) beat.reasons[ticket] = reason(submitted).words;
   to_ranks_.tell(link, beat);
 }
 
@@ -386,12 +388,16 @@ void Uplink::note_crowd(LinkId newcomer) {
   }
 }
 
-std::string Uplink::reason(const Submitted& submitted) const {
+Trouble Uplink::reason(const Submitted& submitted) const {
   if (!submitted.ledger_trouble.empty()) return submitted.ledger_trouble;
-  if (routes_.view().helpers.empty()) return "fewer than two helpers are known to be active";
-  if (std::string trouble = placer_.trouble(submitted.block.run.id); !trouble.empty()) return trouble;
-  if (waitlist_.awaits_bytes(submitted.block)) return "its rank has yet to hand the block over";
-  return "the link to the helpers is full";
+  if (routes_.view().helpers.empty())
+    return {WaitCause::kTooFewHelpers, "fewer than two helpers are known to be active"};
+  Trouble trouble = placer_.trouble(submitted.block.run.id);
+  if (trouble.empty() && waitlist_.awaits_bytes(submitted.block))
+    return {WaitCause::kRank, "its rank has yet to hand the block over"};
+  if (trouble.empty()) trouble = {WaitCause::kInTransit, "its blocks are on their way to the helpers"};
+  Trouble link = may_be_a_full_link(trouble.cause) ? pulses_.full_link() : Trouble();
+  return link.empty() ? trouble : link;
 }
 
 std::vector<RunWait> Uplink::waits() const {
@@ -399,12 +405,14 @@ std::vector<RunWait> Uplink::waits() const {
   for (const RunId& run : runs_in_use()) {
     RunWait& wait = waits.emplace_back(RunWait{run, 0, {}});
     const auto staging = by_age_.lower_bound({run, Instant::min(), 0});
-    if (staging != by_age_.end() && std::get<RunId>(staging->first) == run)
-      wait = {run, as_ms(loop_.now() - staging->second->block.since), reason(*staging->second)};
+    if (staging != by_age_.end() && std::get<RunId>(staging->first) == run) {
+      Trouble why = reason(*staging->second);
+      wait = {run, as_ms(loop_.now() - staging->second->block.since), std::move(why.words), why.cause};
+    }
     const auto commit = committing_.lower_bound({run, Instant::min()});
     if (commit != committing_.end() && commit->first == run &&
         as_ms(loop_.now() - commit->second) > wait.waited_ms)
-      wait = {run, as_ms(loop_.now() - commit->second), kLedgerIsAsked};
+      wait = {run, as_ms(loop_.now() - commit->second), kLedgerIsAsked, WaitCause::kLedger};
   }
   return waits;
 }

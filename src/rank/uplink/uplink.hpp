@@ -41,7 +41,7 @@ class Uplink {
     Uplink& uplink;
     Waitlist::Block block;
     Caller caller;
-    std::string ledger_trouble;  // Not empty once it is on two disks.
+    Trouble ledger_trouble;  // Not empty once it is on two disks.
     Scope scope;
   };
   struct Rank {
@@ -84,7 +84,7 @@ class Uplink {
 
   [[nodiscard]] DeclarationRef attached(LinkId link, const RunId& run) const;
   [[nodiscard]] bool lacks_a_rank(const RunId& run, StepIndex step) const;
-  [[nodiscard]] std::string reason(const Submitted& submitted) const;
+  [[nodiscard]] Trouble reason(const Submitted& submitted) const;
   [[nodiscard]] std::vector<RunWait> waits() const;
   [[nodiscard]] RunShape some_run() const;
   [[nodiscard]] std::set<RunId> runs_in_use() const;

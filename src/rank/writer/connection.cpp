@@ -42,6 +42,15 @@ void Connection::send(Session::RunHandle run, OutgoingBlock block, Instant calle
       std::move(done));
 }
 
+void Connection::note_begun(Session::RunHandle run, StepIndex step, int64_t number) {
+  call<NoReply>(
+      [=, this](auto answer) {
+        session_->note_begun(run, step, number);
+        answer(NoReply{});
+      },
+      [](const Result<NoReply>& /*nothing*/) {});
+}
+
 void Connection::find_step(Session::RunHandle run, uint32_t seat, std::optional<int64_t> number,
                            std::optional<SeatPlace> presumed, Duration timeout, Done<SeatPlace> done) {
   call<SeatPlace>(

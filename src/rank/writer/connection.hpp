@@ -28,6 +28,8 @@ class Connection {
              const std::optional<Sharing>& sharing);
   ~Connection() { stop(); }
 
+  // As in Session.
+  void note_begun(Session::RunHandle run, StepIndex step, int64_t number);
   // As in Session, but `done` is always called, once: on the loop's thread, or with kClosed on the caller's
   // if the connection has stopped.
   void open(Declaration declaration, Duration timeout, bool awaits_store, Done<OpenRun> done);
