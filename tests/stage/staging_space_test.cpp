@@ -27,6 +27,22 @@ TEST(StagingSpace, EachUserLeavesRoomForTheNext) {
   EXPECT_LT(space.used, Filling::kTotal);
 }
 
+TEST(StagingSpace, AUsersSmallRunsGetHalfOfWhatHerLargeOnesLeave) {
+  Filling filling;
+  filling.take_all("ann");
+  const auto takes = [&](uint64_t held_by_run) {
+    return StagingSpace{.total_bytes = Filling::kTotal,
+                        .free_bytes = Filling::kTotal - filling.used,
+                        .held_by_user = [&] { return filling.held; },
+                        .held_by_run = held_by_run}
+        .takes("ann", 1);
+  };
+  EXPECT_FALSE(takes(600));
+  for (; takes(100); ++filling.used) ++filling.held["ann"];
+  EXPECT_EQ(filling.held["ann"], 9500);
+  EXPECT_NEAR(filling.take_all("bo"), 0.08, 0.001);
+}
+
 TEST(StagingSpace, SoTheyDoOnADiskThatIsSmallerThanTheLimit) {
   constexpr uint64_t kLimit = 1'000'000;
   std::map<std::string, uint64_t> held;

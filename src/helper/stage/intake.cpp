@@ -85,7 +85,7 @@ Result<Depot::Room> Intake::find_room(const OfferPiece& offer, bool repairs, boo
     return fail(within.error());
   }
   const uint64_t bytes = std::reduce(offer.records.begin(), offer.records.end());
-  const Result<> fits = check_staging(user, bytes, repairs, is_copy);
+  const Result<> fits = check_staging(user, offer.step.run, bytes, repairs, is_copy);
   if (fits) return Depot::Room::kWithinLimit;
   depot_.note_refusal();
   // A store that shares the disk may have filled it. Its last room is for users who have little.
@@ -97,7 +97,8 @@ Result<Depot::Room> Intake::find_room(const OfferPiece& offer, bool repairs, boo
 }
 
 // A helper's copy may take the room that senders leave for it.
-Result<> Intake::check_staging(const std::string& user, uint64_t bytes, bool repairs, bool is_copy) {
+Result<> Intake::check_staging(const std::string& user, const RunId& run, uint64_t bytes, bool repairs,
+                               bool is_copy) {
   const Holdings& holdings = depot_.holdings();
   const uint64_t owed = is_copy ? 0 : holdings.owed_room();
   if (repairs || !user.empty() ? depot_.full_for_repairs() : holdings.full(owed))
@@ -110,7 +111,8 @@ Result<> Intake::check_staging(const std::string& user, uint64_t bytes, bool rep
       std::bind_front(&Intake::held_by_user, this),
       holdings.room_on_disk() - std::min(holdings.room_on_disk(), holdings.helpers_on_disk() * owed),
       std::bind_front(&Holdings::reserve_of, &holdings),
-      holdings.helpers_on_disk()};
+      holdings.helpers_on_disk(),
+      holdings.held_by_run().contains(run) ? holdings.held_by_run().at(run) : 0};
   if (staging.takes(user, bytes)) return {};
   node_.count("pieces_over_share");
   return fail(Code::kUnavailable, "staging space is full for user '{}': the store is slow, full or down",

@@ -47,7 +47,8 @@ class Intake {
   // Records, and those on their way.
   [[nodiscard]] std::map<std::string, uint64_t> held_by_user() const;
   [[nodiscard]] Result<Depot::Room> find_room(const OfferPiece& offer, bool repairs, bool is_copy);
-  [[nodiscard]] Result<> check_staging(const std::string& user, uint64_t bytes, bool repairs, bool is_copy);
+  [[nodiscard]] Result<> check_staging(const std::string& user, const RunId& run, uint64_t bytes,
+                                       bool repairs, bool is_copy);
   [[nodiscard]] bool has_bytes_of(const StepName& step) const;
   Result<> check_memory(uint64_t bytes);
   void on_offer(const OfferPiece& offer, const Caller& caller, const Buffer& payload);

@@ -15,6 +15,7 @@ struct StagingSpace {
   uint64_t free_on_disk = UINT64_MAX;
   std::function<uint64_t(uint64_t room)> kept_for_repairs;
   uint64_t helpers_on_disk = 1;
+  uint64_t held_by_run = UINT64_MAX;  // That asks.
 
   [[nodiscard]] bool takes(const std::string& user, uint64_t bytes) const {
     return limit_takes(user, bytes) && disk_takes(user);
@@ -35,7 +36,9 @@ struct StagingSpace {
     std::map<std::string, uint64_t> held = held_by_user();
     const uint64_t own = std::exchange(held[user], 0);
     const uint64_t leaves = room_to_leave(total_bytes, own);
-    if (free_bytes > 0 && left >= leaves) return true;
+    // A user's large runs must not stall the small ones, which may take half of what they leave.
+    const bool run_has_little = held_by_run < last_part / 2 - std::min(last_part / 2, bytes);
+    if (free_bytes > 0 && left >= (run_has_little ? leaves / 2 : leaves)) return true;
     // The repair of others' records may have covered the last part. It is still there, in the room for
     // repairs.
     uint64_t taken = own;
