@@ -271,7 +271,7 @@ void Intake::hold_stripe(uint64_t id, Incoming& piece) {
   for (const StripeMember& member : stripe->members)
     piece.blocks.emplace_back(RecordKey{member.header.slot, member.header.digest});
   piece.copied.emplace(piece.blocks.size(), Receipts());
-  depot_.hold(*stripe, std::bind_front(&Intake::on_synced, this, id), {}, piece.room);
+  depot_.hold(*stripe, std::bind_front(&Intake::on_synced, this, id), {}, piece.room, piece.caller.link());
 }
 
 // Each record's safety rests on all the others' holders, so none may be known to have gone.
@@ -337,7 +337,7 @@ void Intake::on_placed(const Placed& notice, const Caller& caller) {
   const bool may_write =
       caller.principal().is_pool() || node_.directory.run_for(notice.step.run, caller.principal());
   if (may_write && !notice.holders.empty() && notice.holders.size() <= kMaxHolders)
-    depot_.placed(notice.step, notice.keys, notice.holders, notice.parities);
+    depot_.placed(notice.step, notice.keys, notice.holders, notice.parities, caller.link());
 }
 
 void Intake::end(uint64_t id, const Error& why) {
