@@ -101,8 +101,12 @@ Result<> Intake::check_staging(const std::string& user, const RunId& run, uint64
                                bool is_copy) {
   const Holdings& holdings = depot_.holdings();
   const uint64_t owed = is_copy ? 0 : holdings.owed_room();
-  if (repairs || !user.empty() ? depot_.full_for_repairs() : holdings.full(owed))
-    return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
+  const auto no_room = [this](std::string_view whose) {
+    const Trouble why = depot_.why_no_room();
+    return fail(
+        {Code::kUnavailable, fmt::format("staging space is full{}: {}", whose, why.words), why.cause});
+  };
+  if (repairs || !user.empty() ? depot_.full_for_repairs() : holdings.full(owed)) return no_room("");
   if (user.empty()) return {};
   const auto [space, room] = holdings.room_for_new();
   const StagingSpace staging{
@@ -115,8 +119,7 @@ Result<> Intake::check_staging(const std::string& user, const RunId& run, uint64
       holdings.held_by_run().contains(run) ? holdings.held_by_run().at(run) : 0};
   if (staging.takes(user, bytes)) return {};
   node_.count("pieces_over_share");
-  return fail(Code::kUnavailable, "staging space is full for user '{}': the store is slow, full or down",
-              user);
+  return no_room(fmt::format(" for user '{}'", user));
 }
 
 // A piece is in memory as it arrives and as a record. The rest is for the disk, packs and steps.
@@ -127,7 +130,8 @@ Result<> Intake::check_memory(uint64_t bytes) {
   const uint64_t arriving = std::min(offered, kMostHeldBytes) + bytes;
   if (has_memory_for(2 * arriving + std::min(arriving, kWorkingBytes) + kWorkingBytes)) return {};
   depot_.note_refusal();
-  return fail(Code::kUnavailable, "the helper is short of memory: raise its `ulimit -d` or `-v`");
+  return fail({Code::kUnavailable, "the helper is short of memory: raise its `ulimit -d` or `-v`",
+               WaitCause::kHelperMemory});
 }
 
 void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffer& payload) {
@@ -290,7 +294,7 @@ Result<> Intake::check_receipts(const OfferPiece& offer, const Stripe& stripe) c
 
 void Intake::on_synced(uint64_t id, const Result<>& synced) {
   if (!synced) node_.count("staging_failed");
-  if (!synced) end(id, {Code::kUnavailable, synced.error().message});
+  if (!synced) end(id, {Code::kUnavailable, synced.error().message, WaitCause::kHelperDisk});
   synced ? credit_.note_synced(id) : credit_.drop(id);
   if (const auto waiting = pieces_.find(id); waiting != pieces_.end()) waiting->second.is_synced = true;
   answer_if_done(id);
