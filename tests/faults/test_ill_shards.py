@@ -1,6 +1,7 @@
 """One of a store's folders is ill, is lost or is replaced, under the usual load."""
 
 import errno
+import glob
 import time
 
 import numpy as np
@@ -42,8 +43,9 @@ def make_ill(helpers, folder, calls, **fault):
         helper.shim.set(calls, folder, **fault)
 
 
-def packs_on(shard):
-    return list(shard.rglob("*.pack"))
+def packs_on(shard, pattern="*.pack"):
+    """Unlike Path.rglob(), it passes over a folder that is tidied meanwhile."""
+    return glob.glob(f"**/{pattern}", root_dir=shard, recursive=True)
 
 
 @pytest.mark.parametrize("illness", ILLNESSES)
@@ -121,13 +123,13 @@ def test_a_shard_is_replaced_under_load_while_a_helper_is_killed(drill, shards, 
     site.run("shards", "retire", ILL)
     shards[ILL].rename(tmp_path / "retired")
     drill.await_progress()
+    wait_until(lambda: packs_on(added, f"*@{len(shards)}.pack"), what="a helper to choose the added shard")
     drill.finish()
-    assert packs_on(added)
 
 
-@pytest.mark.xfail(strict=True, raises=tidepool.Timeout, reason="a window's files are not hedged")
 def test_a_new_run_gets_its_windows_beside_a_silent_shard(drill, shards, connect):
     site, (calls, fault) = drill.site, ILLNESSES["silent"]
+    connect(site.file).open("first", "0", writer=0, writers=1)  # A store's first write marks every shard.
     make_ill(site.running(), shards[ILL], calls, **fault)
     sim = connect(site.file).open("jet", "0", writer=0, writers=1)
     for number in range(60):

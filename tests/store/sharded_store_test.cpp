@@ -1,11 +1,17 @@
 #include "common/store/sharded_store.hpp"
 
+#include <sys/stat.h>
+
+#include <fstream>
+#include <thread>
+
 #include "common/base/digest.hpp"
 #include "common/format/envelope.hpp"
 #include "common/store/gather.hpp"
 #include "common/store/marker.hpp"
 #include "common/store/open_shards.hpp"
 #include "common/store/step_listing.hpp"
+#include "common/store/watched_mount.hpp"
 #include "operator/shards/changes.hpp"
 #include "store/fixtures.hpp"
 
@@ -113,6 +119,28 @@ TEST_F(Sharded, SmallFilesAreInTheCatalogAndAPackIsWhereItsNameSays) {
   EXPECT_THAT(names_in(*store, step_key()), ElementsAre("p@0.pack", "p@1.pack"));
 }
 
+// A change to these counts is a change to the stored format.
+TEST_F(Sharded, PacksThatNameNoShardSpreadOverAllByAFixedHash) {
+  const auto store = filled("abc", 0);
+  for (int pack = 0; pack < 90; ++pack) must(store->put(step_key(fmt::format("{}.pack", pack)), {}));
+  std::vector<size_t> counts;
+  for (Store* part : store->parts()) counts.push_back(must(part->list(step_key())).size());
+  EXPECT_THAT(counts, ElementsAre(27, 36, 27));
+}
+
+// Opening a named pipe blocks until it has a writer.
+TEST_F(Sharded, CallsOnAMountThatHangsFailUntilItAnswersAgain) {
+  auto folder = must(open_new_shard(scratch_ / "a"));
+  must(folder->put("file", text("x")));
+  const std::string marker = scratch_ / "a/.shard";
+  ASSERT_EQ(mkfifo(marker.c_str(), 0600), 0);
+  const auto shard = watching_mount(scratch_ / "a", std::move(folder), std::chrono::milliseconds(50));
+  EXPECT_TRUE(fails_with(shard->read_all("file"), Code::kTimeout, "does not answer"));
+  EXPECT_FALSE(shard->space());
+  const std::ofstream writer(marker);
+  while (!shard->read_all("file")) std::this_thread::yield();
+}
+
 TEST_F(Sharded, WhatAShardHasLeftInAStepsFolderGoesWithTheRest) {
   const auto store = filled("abc", 3);
   for (const char* shard : {"a", "b", "c"}) {
@@ -211,6 +239,8 @@ TEST_F(Sharded, FinishesWhatADeadWriterBegan) {
 }
 
 TEST_F(Sharded, RefusesOneFolderUnderTwoNames) {
+  EXPECT_TRUE(
+      fails_with(open_store(fmt::format("shards://{0}|{0}/", scratch_ / "a")), Code::kInvalid, "twice"));
   fs::create_directory(scratch_ / "a");
   fs::create_directory_symlink("a", scratch_ / "b");
   EXPECT_TRUE(fails_with(must(open("ab"))->put("file", {}), Code::kInvalid));

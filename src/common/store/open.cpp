@@ -9,6 +9,7 @@
 #include "common/store/posix_store.hpp"
 #include "common/store/s3_store.hpp"
 #include "common/store/sharded_store.hpp"
+#include "common/store/watched_mount.hpp"
 
 namespace tp {
 namespace {
@@ -50,8 +51,14 @@ Result<std::shared_ptr<ShardSet>> open_shard_set(const std::string& location, St
   const OpenShard open = [=](const std::string& place, ShardUse wanted) {
     return open_single(place, age, throttling_limit, wanted == ShardUse::kShard ? use : wanted);
   };
+  const bool is_helper = age == StoreAge::kMustExist;
+  const OpenShard open_watched = [=](const std::string& place, ShardUse wanted) {
+    if (!is_helper || wanted != ShardUse::kShard || !place.starts_with('/')) return open(place, wanted);
+    return Result<std::unique_ptr<Store>>(
+        watching_mount(place, std::make_unique<ShardLink>(place, open, wanted)));
+  };
   return parse_shard_list(location).and_then(
-      [&](ShardList&& list) { return ShardSet::open(std::move(list), open, age == StoreAge::kMustExist); });
+      [&](ShardList&& list) { return ShardSet::open(std::move(list), open_watched, is_helper); });
 }
 
 Result<std::unique_ptr<Store>> open_new_shard(const std::string& location) {
