@@ -191,6 +191,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [A catalog, and shards that come and go](catalog-and-shards.md)
 - [Packs are placed late, and hedged](packs-are-placed-late.md)
 - [Marking the runs of earlier releases, once](upgrade-once.md)
+- [Whoever refuses says why](typed-causes.md)
 - [Upgrading under running jobs](rolling-upgrades.md)
 - [The ledger's chain lies apart from the run's folder](chain-apart-from-the-folder.md)
 - [Telling an old copy of the store, and a lost marker](counts-in-the-store.md)

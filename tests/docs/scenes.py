@@ -76,6 +76,17 @@ def metrics(session, _):
     session.stand_in("--port 9480", f"--port {free_port()}")
 
 
+def recipes(session, request):
+    finished_run(session)
+    server = request.getfixturevalue("s3_server")
+    session.variables["no_proxy"] = server.variables["no_proxy"]
+    session.run("sh", f"tidepool up s3-pool --store '{server.location()}'")
+    session.variables["AWS_SECRET_ACCESS_KEY"] = "not-the-new-one"
+    for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
+        session.stand_in(f"{name}=...", f"{name}={server.variables[name]}")
+    session.stand_in("status s3-pool", "status s3-pool | grep Healthy")
+
+
 def resizing(session, _):
     hook = session.dir / "hook"
     hook.write_text('#!/bin/sh\n[ "$2" = 64 ] && touch asked-for-64\n')
@@ -127,5 +138,6 @@ def check_writing(session):
 BEFORE = {"docs/analysis.md": analysis, "docs/cluster.md": cluster, "docs/load-testing.md": load_testing,
           "docs/metrics.md": metrics, "docs/reading.md": reading, "docs/results.md": results,
           "docs/stores.md": stores, "docs/adios2.md": adios2, "docs/resizing.md": resizing,
-          "docs/owners.md": owners, "docs/paraview.md": paraview}
-AFTER = {"docs/blocks.md": check_writing, "docs/writing.md": check_writing}
+          "docs/owners.md": owners, "docs/paraview.md": paraview, "docs/recipes.md": recipes}
+AFTER = {"docs/blocks.md": check_writing, "docs/writing.md": check_writing,
+         "docs/recipes.md": lambda session: published(session.pool, "jet", 100)["rho"][...]}
