@@ -21,5 +21,6 @@ A helper could take an empty etcd for a new pool, and give it its own level. Tha
 ## Checks
 
 `tests/rolling` builds a next release from these sources, with a field in `Binding` and a new message. A binding is signed, and passes through ranks that drop the field.
+Signing the whole struct again did not fail those tests, so a separate one holds the signatures of fixed values.
 
 The bytes of messages come from samples whose values follow from their fields' names. With values by position, swapping two fields of one type would change no byte.

@@ -28,7 +28,8 @@ class MixedPool(Cluster):
     def refusal_to_start(self, program, name):
         self.programs[name] = program
         self.spawn(name)
-        assert self.processes.pop(name).wait(60) != 0
+        assert self.processes[name].wait(60) != 0
+        del self.processes[name]
         return self.log(name).splitlines()[-1]
 
     def log(self, name):
