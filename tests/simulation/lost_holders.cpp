@@ -61,6 +61,11 @@ Task<> play_peak(Scene& scene, bool with_fault) {
   scene.scheduler.stop();
 }
 
+Task<> play_peak_unkept(Scene& scene, bool with_fault) {
+  scene.history.memory_for_stripes = 0;
+  return play_peak(scene, with_fault);
+}
+
 Task<> play_lost_domain(Scene& scene) {
   const std::vector<std::vector<Host*>> machines = add_machines(scene, kDomains);
   co_await sleep(scene.loop, 500ms);

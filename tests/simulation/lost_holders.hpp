@@ -10,6 +10,8 @@ namespace tp::sim {
 Task<> play_lost_domain(Scene& scene);
 // The same in a long burst. Without the fault, the pool lacks that domain from the start.
 Task<> play_peak(Scene& scene, bool with_fault);
+// The same, with senders that keep no stripes for repairs.
+Task<> play_peak_unkept(Scene& scene, bool with_fault);
 // A helper fails just after another's disk has recovered, and is still distrusted.
 Task<> play_mended_disk(Scene& scene);
 

@@ -73,6 +73,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kLostDomain, "--lost-domain", "A failure domain goes in a burst that the helpers' links limit"},
     {Plot::kPeak, "--peak",
      "The same in a burst of 9 s, and in a pool that lacks that domain from the start"},
+    {Plot::kPeakUnkept, "--peak-unkept", "The same with senders that keep no stripes"},
     {Plot::kResends, "--resends", "Senders replace what helpers lose in a burst, or fail to, and more go"},
     {Plot::kMendedDisk, "--mended-disk", "A helper fails just after another's disk has recovered"},
 });

@@ -106,6 +106,7 @@ Task<> play_resends(Scene& scene) {
     co_await sleep(scene.loop, random.up_to(1500ms));
     co_await lose_and_repair(scene);
     co_await ending.every_send_ends(30s);
+    co_await sleep(scene.loop, 3s);  // A ledger that has lost a member moves once its lease has ended.
     // One that restarts forgets the successors of its stripes.
     if (random.chance(0.3)) {
       Host& host = any_helper(scene);

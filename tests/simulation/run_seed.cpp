@@ -163,6 +163,7 @@ ComparedPlot compared_plot(Plot plot) {
   if (plot == Plot::kShrink) return play_shrink;
   if (plot == Plot::kHog) return play_hog;
   if (plot == Plot::kPeak) return play_peak;
+  if (plot == Plot::kPeakUnkept) return play_peak_unkept;
   if (plot == Plot::kLostUplink) return play_lost_uplink;
   return nullptr;
 }

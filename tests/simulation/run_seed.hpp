@@ -54,6 +54,7 @@ enum class Plot : uint8_t {
   kStarvedPool,
   kLostDomain,
   kPeak,
+  kPeakUnkept,
   kResends,
   kMendedDisk,
 };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/protocol/tuning.hpp"
 #include "helper/hold/pack_rules.hpp"
 
 namespace tp {
@@ -80,8 +81,12 @@ Task<Result<Obtained>> Sources::fetch(StepName step, HeldStripe::Member member) 
 Task<Result<Buffer>> Sources::ask(Identity holder, FetchRecord request, uint64_t size) {
   const LinkId link = node_.peers.link(holder.address, Traffic::kRebuild);
   const Inbox<Result<Buffer>> answers(node_.loop);
-  node_.rpc.call_raw(link, FetchRecord::kType, serialize(request), {patience_for(size)}, answers.sink());
-  const Result<Buffer> answer = co_await answers;
+  node_.rpc.call_raw(link, FetchRecord::kType, serialize(request), {kLongestRest}, answers.sink());
+  // The link may be busy with others' answers, which a reset would lose too.
+  std::optional<Result<Buffer>> heard = co_await answers.within(patience_for(size));
+  while (!heard && node_.rpc.is_open(link) && node_.rpc.silence(link) < patience_for(size))
+    heard = co_await answers.within(kLookInterval);
+  const Result<Buffer> answer = heard.value_or(fail(Code::kTimeout, "the record's holder is silent"));
   if (!answer && answer.error().code == Code::kTimeout) {
     silent_.insert(holder.incarnation);
     node_.peers.reset(link);
