@@ -59,3 +59,9 @@ With numbers, the [mark in the store](bugs/unaware-member-drains.md) is safe: a 
 ## Checks
 
 `epochs.pml` has seven new or changed switches, and `forgetting.pml` three. Each gives a counterexample. Three older ones had theirs in a ledger of two, whose rules are now stricter, and needed larger bounds. `tests/cli/test_lost_members.py` has each case with real processes.
+
+`forgetting.pml` once asserted that no successor is forced while a survivor has accepted one that the members chose. Only a driver that adopts the survivor's nominee can keep that, since it cannot tell a chosen one from one that lost.
+That is wrong: the forgotten may have chosen another, and the adopted one gets the same number. The model had too few drivers to show it. With a third, `DROP=LOST_QUORUM_IGNORES_NOMINEE` forks the ledger. So the model asserts instead that a successor which is passed over never saves a block.
+What is given up with it is a vote that only the forgotten majority and the undecided copies of that successor had.
+
+In `epochs_world.pml` a drainer comes back with a new number, and so as no member. A bad disk can bring the old number back, with its copy or without, and the model searches both.

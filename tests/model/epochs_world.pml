@@ -2,13 +2,14 @@
 
 mtype = { same_disk, old_disk, wiped_disk }
 
-/* Entries that were released may be back after a restart, and only some of them. */
+/* Entries that were released may be back after a restart, and only some of them. A bad disk can bring back the number of a
+ * folder that has drained, with its copy or from before that was installed. */
 inline restart(h, disk, revived) {
   d_step {
     for (e : 0 .. EPOCHS - 1) {
       if
-      :: copy(e, h).standing == FORMER -> blank(e, h, (disk == old_disk -> RESTARTED : FORMER))
-      :: disk == wiped_disk && copy(e, h).standing != FORMER || copy(e, h).standing == NONE -> blank(e, h, NONE)
+      :: copy(e, h).standing == FORMER && disk != wiped_disk -> blank(e, h, (disk == old_disk -> RESTARTED : FORMER))
+      :: disk == wiped_disk || copy(e, h).standing == NONE -> blank(e, h, NONE)
       :: disk != wiped_disk && copy(e, h).standing == DROPPED -> blank(e, h, (revived -> RESTARTED : NONE))
       :: disk == old_disk && (holds(e, h) || copy(e, h).standing == RETIRED) -> blank(e, h, RESTARTED)
       :: disk == old_disk && copy(e, h).standing == BLANK -> blank(e, h, NONE)

@@ -1,6 +1,7 @@
 /* One epoch whose members are destroyed and forgotten, in any number and at any moment, while two drivers look for its
  * successor. News of one that the members have chosen may come at any later time, and its own members then save
- * blocks. Follows Handover and seek_successor. epochs.pml has everything that a minority's faults can do. */
+ * blocks. A third driver only finishes what it finds accepted.
+ * Follows Handover and seek_successor. epochs.pml has everything that a minority's faults can do. */
 #include "promises.pml"
 
 #define HEARS_EVERY_SURVIVOR 1
@@ -11,9 +12,14 @@
 #define ASKS_EVERY_HELPER 6
 #define OFFERS_ARE_DISTRUSTED 7
 #define LINKS_COMPETE 8
+#define LOST_QUORUM_IGNORES_NOMINEE 9
 
 #ifndef VOTES /* 0: the ledger is empty. */
 #define VOTES 1
+#endif
+
+#ifndef FINISHER /* The third driver. */
+#define FINISHER 0
 #endif
 
 #define NEXT 1
@@ -33,13 +39,14 @@ bit has_later_link;
 #define suffices(set) (size(set) >= MAJORITY || ((set) | lost) == MEMBERS || drops(HEARS_EVERY_SURVIVOR) && is_lost)
 #define rival (3 - e)
 
-inline stop() { h = 0; e = 0; heard = 0; promisers = 0; lost = 0; latest = 0; goto done }
+inline stop() { h = 0; e = 0; heard = 0; promisers = 0; lost = 0; latest = 0; was_stored = 0; goto done }
 
 /* What a forced successor gives up is only what the forgotten alone knew. */
 inline decide() {
   if
   :: has(forced, e) ->
      promise(P1_saved, (voters & ~forgotten) == 0 || has(has_vote, e));
+     promise(P1_saved, !was_stored);
      promise(P1_saved, saving == 0)
   :: else -> promise(P1_saved, size(voters) < MAJORITY || has(has_vote, e))
   fi;
@@ -51,6 +58,7 @@ inline save(e) { promise(P1_saved, (decided & forced) == 0); saving = saving | o
 
 proctype driver(byte me) {
   byte h, e, heard, promisers, lost, latest;
+  bit was_stored;
   do
   :: atomic {
        pick(h, MEMBERS & ~heard & ~lost);
@@ -74,8 +82,10 @@ proctype driver(byte me) {
     fi
   }
   atomic { /* Handover::prove_head and make_offer */
-    if :: is_lost && (link != 0 || has_later_link) && keeps(READ_STORE) -> stop() :: else fi;
-    if :: is_lost && !has(forced, e) -> e = 0 :: else fi;
+    was_stored = is_lost && (link != 0 || has_later_link);
+    if :: was_stored && keeps(READ_STORE) -> stop() :: else fi;
+    if :: is_lost && !has(forced, e) && keeps(LOST_QUORUM_IGNORES_NOMINEE) -> e = 0 :: else fi;
+    if :: e == 0 && me == 3 -> stop() :: else fi;
     if
     :: e == 0 ->
        e = me; has_vote = has_vote | ((voters & heard) != 0) << e;
@@ -126,6 +136,7 @@ active proctype world() {
 init {
   atomic {
     if :: VOTES -> select (voters : 0 .. MEMBERS) :: else fi;
-    run driver(1); run driver(2)
+    run driver(1); run driver(2);
+    if :: FINISHER -> run driver(3) :: else fi
   }
 }
