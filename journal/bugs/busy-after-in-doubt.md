@@ -6,6 +6,9 @@
 
 **Fix.** Every IN_DOUBT of an ending does.
 
-**Test.** `test_a_step_that_was_in_doubt_is_never_busy`.
+That left two answers that do not pass there. A writer that waits for its step's index answers by itself, and a block is in doubt until the rank has heard of the run's votes. A [load](leads-of-a-check-under-load.md) showed the first.
+Now every answer of `end` goes through one call, which remembers the highest step that was in doubt, and the history notes each IN_DOUBT that it gives.
+
+**Tests.** `test_a_step_that_was_in_doubt_is_never_busy` and `RankHistory.ABlockThatWasInDoubtBeforeTheVotesWereKnownIsNeverBusy`.
 
 **Cost.** None.

@@ -14,7 +14,7 @@ OutgoingBlock block_with(std::string_view values, StepIndex step = 3, Slot slot 
 class RankHistory : public testing::Test {
  protected:
   // What the user is told if the pool says nothing.
-  [[nodiscard]] Result<SendReport> answer(const OutgoingBlock& block) const {
+  [[nodiscard]] Result<SendReport> answer(const OutgoingBlock& block) {
     return history.without_verdict(sample_declaration(), block, "silence");
   }
   void commit(const OutgoingBlock& block) { std::ignore = history.begin_commit(block); }
@@ -23,6 +23,15 @@ class RankHistory : public testing::Test {
   const OutgoingBlock first = block_with("first");
   const OutgoingBlock other = block_with("other");
 };
+
+TEST_F(RankHistory, ABlockThatWasInDoubtBeforeTheVotesWereKnownIsNeverBusy) {
+  const Declaration declaration = sample_declaration();
+  history.await_votes();
+  EXPECT_EQ(answer(first)->outcome, Outcome::kInDoubt);
+  history.note_votes(declaration, {});
+  EXPECT_EQ(answer(first)->outcome, Outcome::kInDoubt);
+  EXPECT_EQ(answer(block_with("first", 4))->outcome, Outcome::kBusy);
+}
 
 TEST_F(RankHistory, ABlockThatWasNeverCommittedIsBusy) {
   commit(block_with("first", 3, 1));

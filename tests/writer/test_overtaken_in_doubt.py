@@ -8,17 +8,22 @@ import tidepool
 from support.cluster import SEEDS, Cluster, free_port
 from support.processes import wait_until
 
-FIND_STEP = (9).to_bytes(2, "little")
+OFFER_PIECE, FIND_STEP = (3).to_bytes(2, "little"), (9).to_bytes(2, "little")
 
 
 class Proxies(contextlib.ExitStack):
-    """Once they are `armed`, a rank's question for its seat cuts the pool off until `up` is set."""
+    """Once they are `armed`, a rank's question for its seat cuts the pool off until `up` is set.
+
+    An offer of a piece waits until `offers_pass` is set.
+    """
 
     def __init__(self, cluster):
         super().__init__()
         self.armed, self.up = False, threading.Event()
-        self.up.set()
-        self.callback(self.up.set)
+        self.offers_pass = threading.Event()
+        for event in self.up, self.offers_pass:
+            event.set()
+            self.callback(event.set)
         for name, port in cluster.ports.items():
             server = self.enter_context(socket.create_server(("127.0.0.1", port)))
             cluster.ports[name], cluster.options[name] = free_port(), ("--advertise", f"127.0.0.1:{port}")
@@ -38,6 +43,8 @@ class Proxies(contextlib.ExitStack):
                     self.armed = False
                     self.up.clear()
                 self.up.wait()
+                if data[24:26] == OFFER_PIECE:
+                    self.offers_pass.wait()
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_RDWR)
 
@@ -52,5 +59,8 @@ def test_a_step_that_was_in_doubt_is_never_busy(connect, tmp_path):
         step, proxies.armed = overtaken.step(20), True
         wait_until(lambda: step.end() == tidepool.Outcome.IN_DOUBT, what="the step to be in doubt")
         assert step.end() == tidepool.Outcome.IN_DOUBT
+        proxies.offers_pass.clear()
         proxies.up.set()
+        assert tidepool.Outcome.BUSY not in [step.end() for _ in range(3)]
+        proxies.offers_pass.set()
         wait_until(lambda: step.end() == tidepool.Outcome.SAVED, what="the step to be found")

@@ -7,6 +7,7 @@ namespace tp {
 void History::note_published(StepIndex steps) {
   published_ = std::max(published_, steps);
   committed_.erase(committed_.begin(), committed_.lower_bound({published_, 0}));
+  doubted_.erase(doubted_.begin(), doubted_.lower_bound({published_, 0}));
 }
 
 void History::note_votes(const Declaration& declaration, const BlockSet& voted) {
@@ -37,7 +38,7 @@ StepLabel History::label_for(const OutgoingBlock& block) const {
 
 bool History::may_refuse(const OutgoingBlock& block) const {
   return block.step >= std::max(published_, written_before_) && !committed_.contains(block.key()) &&
-         !is_inherited(block);
+         !doubted_.contains(block.key()) && !is_inherited(block);
 }
 
 bool History::is_inherited(const OutgoingBlock& block) const {
@@ -51,10 +52,13 @@ bool History::is_committing(const OutgoingBlock& block) const {
 }
 
 Result<SendReport> History::without_verdict(const Declaration& declaration, const OutgoingBlock& block,
-                                            std::string reason) const {
+                                            std::string reason) {
   const auto earlier = committed_.find(block.key());
-  if (earlier == committed_.end())
-    return SendReport{may_refuse(block) ? Outcome::kBusy : Outcome::kInDoubt, std::move(reason)};
+  if (earlier == committed_.end()) {
+    if (may_refuse(block)) return SendReport{Outcome::kBusy, std::move(reason)};
+    doubted_.insert(block.key());
+    return SendReport{Outcome::kInDoubt, std::move(reason)};
+  }
   const auto& [saved, label, rejected, calls] = earlier->second;
   if (!saved && rejected != block.digest) return SendReport{Outcome::kInDoubt, std::move(reason)};
   if (saved == block.digest) return SendReport{Outcome::kSaved, {}};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/protocol/check.hpp"
 #include "rank/client/session.hpp"
@@ -39,7 +40,7 @@ class History {
   [[nodiscard]] bool is_committing(const OutgoingBlock& block) const;
   // The answer to an attempt that got no verdict from the pool.
   [[nodiscard]] Result<SendReport> without_verdict(const Declaration& declaration, const OutgoingBlock& block,
-                                                   std::string reason) const;
+                                                   std::string reason);
 
  private:
   struct Heard {
@@ -51,6 +52,7 @@ class History {
 
   StepIndex published_ = 0;
   const Declaration* declaration_ = nullptr;  // Set with the next.
+  std::set<BlockKey> doubted_;                // Not committed, but the user has heard that they may be saved.
   BlockSet voted_;
   bool awaits_votes_ = false;
   StepIndex written_before_ = 0;

@@ -163,6 +163,12 @@ std::optional<Result<SendReport>> SeatSteps::ended(const AttemptRef& attempt, Re
   return answer;
 }
 
+SendReport SeatSteps::tell(const StepAttempt& attempt, SendReport report) {
+  if (report.outcome == Outcome::kBusy && attempt.number <= doubted_) report.outcome = Outcome::kInDoubt;
+  if (report.outcome == Outcome::kInDoubt && attempt.number > doubted_) doubted_ = attempt.number;
+  return report;
+}
+
 void SeatSteps::save(const AttemptRef& attempt) {
   attempt->state = AttemptState::kSaved;
   pass(*attempt);

@@ -124,6 +124,9 @@ class SeatSteps {
   // These two enclose the caller's own attempt. After a wrong guess its answer is empty.
   void begin_ending(StepAttempt& attempt);
   std::optional<Result<SendReport>> ended(const AttemptRef& attempt, Result<SendReport> answer);
+  // What the caller is to hear. BUSY says that a step is not saved, so it never follows IN_DOUBT, even if the
+  // step has been begun again.
+  SendReport tell(const StepAttempt& attempt, SendReport report);
   // Does nothing unless the attempt is in hand. One that may be saved cannot be taken back, so it is queued.
   void abandon(uint64_t serial, std::string_view why);
   // For a connection that closes: an error if a step is in hand, which is abandoned.
@@ -158,8 +161,9 @@ class SeatSteps {
   const uint32_t seat_;
   StepIndex next_ = 0;  // These two count the steps that are saved or queued.
   std::optional<int64_t> last_;
-  SeatPlace known_;             // The seat has come at least this far.
-  AttemptRef basis_;            // The latest new step to be bound.
+  std::optional<int64_t> doubted_;  // The highest number that the caller has heard to be in doubt.
+  SeatPlace known_;                 // The seat has come at least this far.
+  AttemptRef basis_;                // The latest new step to be bound.
   std::set<uint64_t> unbound_;  // The serials of those that are guessed, and then of those that are awaited.
   std::set<Backlog::Ticket> recalled_;  // Guesses that are under way behind a wrong one.
   size_t endings_under_way_ = 0;        // The caller's own attempts.

@@ -251,6 +251,7 @@ Result<SendReport> Writer::end_step(Seated seat, uint64_t serial) {
   if (!found) return fail(found.error());
   if (!*found) return SendReport{Outcome::kSaved};
   StepAttempt& attempt = **found;
+  const auto tell = [&](SendReport report) { return seat.steps->tell(attempt, std::move(report)); };
   std::optional<Result<SendReport>> answer;
   while (!answer) {
     await(lock, called + kCommitBy,
@@ -259,17 +260,18 @@ Result<SendReport> Writer::end_step(Seated seat, uint64_t serial) {
     if (attempt.is_settled()) return fail(attempt.failure);
     if (const Result<> admitted = admit(*seat.run, attempt.index); !admitted) return fail(admitted.error());
     if (attempt.state == StepAttempt::State::kQueued)
-      return SendReport{Outcome::kInDoubt, seat.run->describe_unsaved()};
+      return tell({Outcome::kInDoubt, seat.run->describe_unsaved()});
     if (!attempt.ending || !attempt.may_leave()) {
-      return SendReport{
-          attempt.is_resend || attempt.has_missed || attempt.doubts > 0 ? Outcome::kInDoubt : Outcome::kBusy,
-          attempt.ending ? "the pool has yet to say where its writer stands"
-                         : "it is still being compressed"};
+      return tell(
+          {attempt.is_resend || attempt.has_missed || attempt.doubts > 0 ? Outcome::kInDoubt : Outcome::kBusy,
+           attempt.ending ? "the pool has yet to say where its writer stands"
+                          : "it is still being compressed"});
     }
     seat.steps->begin_ending(attempt);
     answer = seat.steps->ended(*found, send_once(*seat.run, *attempt.ending, called, lock));
     seek_index(seat);
   }
+  answer = answer->map(tell);
   advance(*seat.run, std::move(lock));
   return *answer;
 }
