@@ -108,6 +108,7 @@ def test_a_member_whose_folder_was_replaced_in_a_power_loss_can_be_forgotten(clu
     shutil.rmtree(cluster.dir / "s3")
     cluster.start(*SEEDS)
     await_in_a_log(cluster, "bring back the folders of s3, or")
+    wait_until(lambda: "`tidepool forget DIR s3`" in cluster.run("status", check=False).stdout)
     cluster.run("forget", "s3")
     save(run, 0, [2, 3])
     assert_published(cluster.store, [0])

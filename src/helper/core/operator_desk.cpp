@@ -51,6 +51,21 @@ Result<RunId> name_run(Store& store, Store* unproved, const RunId& name) {
   return seen && seen->uid != RunUid::kUnknown ? seen : named;
 }
 
+// A helper that has a member's id and a new folder looks healthy, but cannot answer for that member.
+Result<> check_members_have_their_folders(const Directory& directory, const Epoch& epoch) {
+  for (const Identity& member : epoch.members) {
+    const HelperEntry* now = directory.helper(member.id);
+    if (now == nullptr || now->identity.has_folder_of(member) || is_forgotten(directory, epoch, member))
+      continue;
+    return fail(
+        Code::kUnavailable,
+        "its ledger waits for the former folder of helper '{0}'. Bring that back, or declare it lost with "
+        "`tidepool forget DIR {0}`",
+        member.id);
+  }
+  return {};
+}
+
 }  // namespace
 
 OperatorDesk::OperatorDesk(Node& node, Members& members, Keeper& keeper, Store& unproved)
@@ -165,6 +180,11 @@ Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {
     is_answered |= answer.result.has_value();
     if (answer.result && answer.result->standing != Standing::kWiped)
       states.emplace_back(std::move(*answer.result));
+  }
+  const auto is_intact = [](const auto& state) { return state->standing == Standing::kIntact; };
+  if (std::cmp_less(std::ranges::count_if(states, is_intact), run->ledger.quorum())) {
+    if (const Result<> has_all = check_members_have_their_folders(node_.directory, run->ledger); !has_all)
+      co_return fail(has_all.error());
   }
   if (!is_answered) co_return fail(Code::kUnavailable, "no member of the run's ledger answers");
   co_return states;

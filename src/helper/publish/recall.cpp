@@ -1,5 +1,8 @@
 #include "helper/publish/recall.hpp"
 
+#include "common/format/layout.hpp"
+#include "common/store/manifest_marks.hpp"
+#include "common/store/results.hpp"
 #include "helper/ledger/messages.hpp"
 
 namespace tp {
@@ -7,9 +10,22 @@ namespace {
 
 constexpr Duration kRecallPatience = 150ms;
 
+// Otherwise the run's folder may only be away.
+bool is_shown_to_be_published(Store& store, const RunId& run, StepIndex step) {
+  return has_file(store, manifest_mark(run, step)) == true ||
+         has_file(store, layout::manifest(run, step)) == true;
+}
+
 Result<Digests> read_digests(Store& store, const RunRef& run, StepIndex step) {
   const Declaration& declaration = run->declaration;
   Result<std::optional<Digests>> digests = read_step_digests(store, declaration, step);
+  // A deletion may have come between the reads of its manifest and its index.
+  if (!digests && is_damage(digests.error())) digests = read_step_digests(store, declaration, step);
+  if (!digests && is_damage(digests.error()) && is_shown_to_be_published(store, declaration.id, step)) {
+    return fail(Code::kConflict,
+                "the step was published and is damaged, so nothing can be compared with it: {}",
+                digests.error().message);
+  }
   if (!digests)
     return fail(Code::kUnavailable, "cannot read the published step: {}", digests.error().message);
   if (*digests) return std::move(**digests);

@@ -3,9 +3,9 @@
 import shutil
 
 import numpy as np
+import pytest
 
 import tidepool
-from open_bugs.expecting import expect, open_bug
 
 
 def step_with_values(run, number):
@@ -14,7 +14,6 @@ def step_with_values(run, number):
     return step
 
 
-@open_bug("the digests of its writers were only in the lost index")
 def test_a_step_that_has_lost_its_index_gets_a_verdict_when_it_is_sent_again(make_pool, tmp_path):
     lost = tmp_path / "lost"
     pool = make_pool(3, "--store", f"shards://{tmp_path / 'kept'}|{lost}")
@@ -29,8 +28,6 @@ def test_a_step_that_has_lost_its_index_gets_a_verdict_when_it_is_sent_again(mak
     pool.run("shards", "forget", 1)
     connection = tidepool.connect(pool.up().file, exit_timeout=1)
     step = step_with_values(connection.open("jet", "r", writer=0, writers=1), damaged)
-    try:
-        has_verdict = any(step.end() == tidepool.Outcome.SAVED for _ in range(5))
-    except (tidepool.Conflict, tidepool.Corrupt):
-        has_verdict = True
-    expect(has_verdict, "only IN_DOUBT or BUSY")
+    with pytest.raises(tidepool.Conflict, match="is damaged"):
+        for _ in range(5):
+            step.end()
