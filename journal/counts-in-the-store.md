@@ -11,7 +11,7 @@ Each helper keeps a count in `.pools/counters/`, and notes it in its folder once
 A thread of its own does that, so no pack waits. A store with a lower count is an older copy, and counts as down.
 
 In a folder store the helper also notes the birth time or inode of the count's file, so that any copy made by a program shows, however fresh. It looks at that file before and after each write, with one `statx`. In a bucket it reads the file after each pack, manifest and snapshot, which count only then.
-On shards, only the first has counts, and a file of a step on another does not wait for it.
+On shards these counts are in the catalog, and a file of a step does not wait for it. [Shards have counts of their own](bugs/copy-of-a-shard-got-blocks.md#counts-on-shards).
 
 A restored store and a real one that is only away look the same, so the operator decides. `tidepool take-over` leaves a file with a random name, and a helper accepts a lower count if the store has such a file that it has never seen.
 
@@ -30,13 +30,30 @@ Earlier releases left no counts, so there the operator names a helper's folder, 
 | Helpers rewrite the marker, so that it never expires | One write just after a volume has left would mark the empty mount point as the store |
 | A new id after the marker is lost | Every folder and every running helper names the old one |
 
-## What has no fix
+## A store that goes back between two counts
 
 A bucket has no stamps, and a snapshot of a whole file system keeps them. If such a store goes back to a moment after a helper's last count, that helper takes it for its own.
 
-No scheme refuses every such store. Let W be the last write, and let the store go back to just before it. W may be an operator's command or another pool's, or its helper may have died before it told anyone. Then every running helper has seen exactly what it would have seen without W, where it must use the store. So it does, and gives it blocks.
-What can be chosen is how much may be missing. That is now 10 s of a pool's own writes, and less would cost the requests above. A folder of release 0.3.1 noted nothing as it wrote, so at its store's location it takes any copy.
+A run's own files tell more than the counts do. The assembler lists a step's packs before it names them, and has those that are missing written again. It now also reads the mark of the step before, while it drafts the manifest.
+If the store has no trace of that step, the run stops there with its blocks, and `status` says why. Only that run stops, because its owner may have removed those files.
+A step that is prepared while the one before is still on its way makes no such read, so a backlog costs nothing. The test is `test_a_run_does_not_go_on_in_a_bucket_that_has_gone_back_by_its_last_step`.
 
-The default is safe afterwards. Within 10 s the helper has counted in the store that went back, so the pool refuses the other one, and never goes on without those blocks. A run whose folder lacks a step that its ledger has published takes no job until `tidepool restore`.
+| Option | Why not |
+|---|---|
+| The assembler raises its count before it lets a step's blocks go | Four more requests and a sync for each step. Only the assembler would refuse the store, and the next member would publish there 250 ms later |
+| Every member does | One that was cut off meanwhile has no such count, and may be the next assembler |
+| A missing step makes the whole store count as down | A user could stop the pool by deleting two files |
 
-A second reading found no fault in that proof. It covers only the last write, though: the 10 s are a choice, and [shards have no counts at all](bugs/copy-of-a-shard-got-blocks.md).
+## What has no fix
+
+Let the real store R be replaced by a snapshot S of it. Two things can be lost.
+
+1. **What is written to S,** if R comes back and S is thrown away. Take an S that is made at the instant of the change. It has every file, stamp and count of R, so each request gets the answer that R would have given. A pool must use R, so it uses S.
+   This needs no going back at all, so no shorter period and no further check removes it.
+2. **What R has and S lacks,** if R is thrown away. The store had confirmed those writes, and the helpers have let their blocks go, as they must with finite room. A check could only report that, and not undo it.
+
+Nor can the pool always report it at once. Let W be the last write, and let S lack only W. W may be an operator's command or another pool's, or its helper may have died before it told anyone. Then every running helper has seen exactly what it would have seen without W.
+So a check can only choose how old S may be before the pool stops using it. For the whole pool that is 10 s, and for a run, one published step.
+
+The default is safe. Within 10 s the helpers have counted in S, so they refuse R when it is back, until `take-over`. The pool deletes nothing in R. A step that is missing reads as damage, and a run whose folder lacks its last published step publishes no further one and takes no new job.
+The exceptions are a step that was already drafted when the store changed, and a shard that goes back by itself: the run then goes on, and the missing files read as damage.

@@ -38,15 +38,28 @@ A pool whose helpers have not drained needs `take-over` once all their host name
 
 A member that answers at its recorded address and provably has another etcd still gives the writer a conflict. That is for copied pool files, whose new folders would otherwise just wait. A larger group of proved helpers still takes the anchor back from a newcomer with a copy at the same location.
 
+## A clone of whole machines
+
+A clone has the same host names, paths and stamps, in a network of its own. Its only way to the first pool is the store, so it asks there.
+
+A folder notes the machine's boot id, and its own device and inode. While those are the same, its lock proves that its last helper has ended, and a restart asks nothing. Otherwise the helper leaves a question in the store, and makes no other use of it for 20 s.
+Every running helper looks for its question every 10 s, and answers. A helper that gets an answer stays outside until `take-over`. One that gets none counts as let in at a new place, so a first helper that was only silent leaves when it is back.
+
+| Option | Why not |
+|---|---|
+| Watch whether the folder's [count](counts-in-the-store.md) still rises | An idle pool's rises only once an hour |
+| Ask only if the store's count is higher than the noted one | A clone that starts before the next count would not ask |
+| Ask at every start | Every restart of a process would cost 20 s |
+| Look for questions more often | Each helper of an idle pool would pay for that, to shorten a wait that follows a boot |
+
+**Cost.** After a boot, a helper whose folder has not drained waits 20 s more for the store. Each helper reads one more key every 10 s. The tests are in `tests/cli/test_clones.py`.
+
 ## What has no fix
 
-A clone of whole machines has the same host names, paths and stamps, in a network of its own. Let the first pool be silent to it. Then each of its helpers sees, byte for byte, what it would see after a power loss of the first pool and a restore of etcd, and the store is the same too.
-A pool must go on by itself after that, so the clone does. Only a lease in the store could tell it that the first pool has stopped acknowledging, but a pool must acknowledge while the store is down.
-The default is safe as far as it can be: a clone that reaches a member of the first pool refuses the run, and a step is published only once.
+Let the first pool be silent to the clone and to the store, for as long as the clone waits. Then each of the clone's helpers sees, byte for byte, what it would see after a power loss of the first pool and a restore of etcd, and the store is the same too.
+A pool must go on by itself after that, within some time, so the clone does. Only a lease in the store could tell it that the first pool has stopped acknowledging, but a pool must acknowledge while the store is down.
+
+A clone of running machines, with their memory, never starts. Each twin then has the state and the boot id of the other, and sees just what it would see alone until the other writes. Whatever one does up to then, so does the other, and that includes acknowledging blocks.
+
+The default is safe as far as it can be. A clone that reaches a member of the first pool refuses the run. A first pool that reaches the store again leaves within 10 s, and keeps its folders. A step is published only once.
 The same holds for `take-over` while the first pool lives and cannot reach the store.
-
-## Still open
-
-That proof needs a first pool that is silent to the store too. One that only the clone cannot reach goes on raising its [counts](counts-in-the-store.md), so the store is not the same. Yet the clone takes its runs, and both save blocks.
-The clone takes a higher count for a sign of an old disk. It could keep off the store for two counting periods, and stay outside if the count rises meanwhile, which an old disk's never does. A clone that starts before the next count would have to notice later.
-The test is `test_a_clone_in_a_network_of_its_own_leaves_a_working_pool_its_run`.

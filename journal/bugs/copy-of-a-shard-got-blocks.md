@@ -10,9 +10,20 @@ Release 0.3.1 refused that helper.
 That left a copy that one machine has mounted at the shard's own location. So at its start any other helper leaves its file on each shard that answers within 1 s, and names those in the catalog's file. A fellow that finds the shard's marker and not the file says that it is missing.
 A shard gets one such call at a time, so one that hangs keeps one thread. The test is `test_a_helper_that_has_a_copy_mounted_at_a_shard_s_place_is_refused`.
 
-## Still open
+## Counts on shards
 
-A copy at the shard's own location passes for it, however old, and gets packs that the real shard then lacks.
+That still left a copy that takes the shard's place for all helpers, or for one that has started already. So a shard has a [count](../counts-in-the-store.md) too.
 
-- It may take the shard's place for all helpers. That needs a [count](../counts-in-the-store.md) on each shard. The test is `test_a_running_pool_gives_no_block_to_a_copy_of_a_shard`.
-- One machine may get it mounted after its helper has started, or the shard may be silent at that start. A helper could prove each shard before its first pack there, in the background.
+The oldest helper raises it every 10 s while the pool has a run in use, and notes all shards' counts in one file of the catalog. Every helper reads that file as it raises its own count.
+Wherever a shard had to show its marker, as after each write, it must now also show a count that is no lower. In a folder each helper also keeps to the stamp that it first saw, so a copy made by a program shows at once.
+A shard that fails this is away: packs go to the others, and `status` names it. `take-over` begins the counts anew under another name, so a higher count from before it proves nothing.
+
+| Option | Why not |
+|---|---|
+| Each helper counts on each shard, as in the catalog | About four requests for each helper and shard in each period: 8,000 a second with 512 helpers and 40 shards. A new helper would have no count |
+| The count in the shard's marker, which is read anyway | A late write of it would undo the seal of a retirement |
+| The stamps in the catalog | Machines may see different stamps for one file, and a stopped pool's shard could no longer be moved by copying |
+
+**Cost.** Each read of a shard's marker has one listing of two or three names beside it, at the same time. In a bucket that is one more request for each pack. Each helper makes two more requests to the catalog in each period, and the oldest makes five to each shard. These are counted from the code, and were not timed.
+
+**Tests.** `tests/cli/test_copied_shards.py`. A snapshot or a bucket that is as fresh as the last count [passes for the shard](../counts-in-the-store.md#what-has-no-fix).

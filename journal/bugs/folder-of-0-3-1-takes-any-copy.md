@@ -1,16 +1,23 @@
-# A folder of release 0.3.1 takes any copy of its store
+# A folder of release 0.3.1 took any copy of its store
 
-**How it shows.** A pool of release 0.3.1 is killed, and upgraded while an older copy is at its store's location. The helpers take a run that the copy lacks for removed, and write its saved blocks to `.removed/` in the copy. The real store lacks them when it is back.
-The test is `test_a_folder_of_release_0_3_1_gives_an_older_copy_of_its_store_no_block`.
+**How it showed.** A pool of release 0.3.1 was killed, and upgraded while an older copy was at its store's location. The helpers took a run that the copy lacked for removed, and wrote its saved blocks to `.removed/` in the copy. The real store lacked them when it was back.
 
-**Cause.** That release kept no [counts](../counts-in-the-store.md), so its folders know only the store's id and location, and a copy has both. The folder gets a count at its first start under this release, so only that start is exposed.
+**Cause.** That release kept no [counts](../counts-in-the-store.md), so its folders know only the store's id and location, and a copy has both.
 
-**Why it is open.** If a run's folder was moved out of the real store after the kill, the helpers find just the same, and must go on.
+**Fix.** At its first start under this release, a helper notes each run that its journals name, and how many steps its ledger had as published. Until it has a count, it takes only a store that has each of those runs with its last published step, or a sign that the earlier pool knew the run to be removed.
+Any other store counts as down until `tidepool take-over`. Folders of release 0.3.0 and earlier, which needed only one of their runs, follow the same rule.
 
-| Option | What it would do |
+**Cost.** A run whose folder was moved out of the real store around the kill looks just the same, so that upgrade needs `take-over` too. The first start reads the helper's journals twice.
+
+**Tests.** `tests/upgrade/test_older_copies.py`.
+
+| Option | Why not |
 |---|---|
-| Take only a store that has one of the folder's runs, as for release 0.3.0 | It refuses only a copy that is older than all of them |
+| Take a store that has one of the folder's runs | It refuses only a copy that is older than all of them |
 | Have every upgrade of a killed pool wait for `take-over` | The operator would run it without a look, since it is always needed |
-| Compare each run's ledger with the store, and wait for `take-over` if the store lacks the run or a published step | It would refuse all but a very fresh copy. It is not built |
 
-A pool that has drained before the upgrade holds no blocks, and is not exposed.
+## What has no fix
+
+A copy that has all of that passes, though it may lack later packs, or runs of which no helper has an entry any more. The folder has no trace of those: release 0.3.1 noted neither the packs that it wrote nor any stamp.
+So it is byte for byte the folder of a pool in which those writes never happened, and which must go on. This is the case of [a store that goes back between two counts](../counts-in-the-store.md#what-has-no-fix), with the same defaults.
+A pool that has drained before the upgrade holds no blocks.

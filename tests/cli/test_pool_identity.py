@@ -85,8 +85,9 @@ def copy_folder(pool, copy):
 
 
 def clone_folder(pool, copy):
-    """A copy that nothing in its folders gives away, as one of a whole machine, or of an earlier release."""
-    for note in copy_folder(pool, copy).dir.glob("helpers/*/place"):
+    """A copy that nothing in its folders gives away, and that has no count, as of an earlier release."""
+    copy_folder(pool, copy)
+    for note in *copy.dir.glob("helpers/*/place"), *copy.dir.glob("helpers/*/count"):
         note.unlink()
     return copy
 

@@ -11,6 +11,7 @@ from cli.test_folder_identity import assert_goes_on, cluster, leave_half_built, 
 from cli.test_killed_release import killed, migrate  # noqa: F401
 from support.bucket import serve_bucket
 from support.cluster import SEEDS
+from support.layout import RunPaths
 from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
 
@@ -191,6 +192,26 @@ def test_no_pack_counts_in_a_bucket_that_has_gone_back(make_pool, monkeypatch):
         assert_published(bucket.location, [0])
 
 
+def test_a_run_does_not_go_on_in_a_bucket_that_has_gone_back_by_its_last_step(make_pool, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", bucket.location)
+        run = open_run(pool.file, run="r")
+        save(run, 0)
+        paths = RunPaths(bucket, "jet", "r")
+        wait_until(lambda: f"{paths.manifest(0)}.ok" in bucket.objects, what="the step and its mark")
+        wait_until(lambda: pool.status()["simulations"][0]["published"] == 1, what="its ledger to know")
+        with bucket.lock:
+            of_step = (str(paths.manifest(0)), str(paths.step(0)))
+            lost = {key: bucket.objects.pop(key) for key in list(bucket.objects) if key.startswith(of_step)}
+        save(run, 1)
+        wait_until(lambda: "may have gone back" in pool.run("status", check=False).stdout, what="the alert")
+        assert not paths.published()
+        with bucket.lock:
+            bucket.objects.update(lost)
+        assert_published(bucket.location, [0, 1])
+        pool.down()
+
+
 def test_a_copy_that_lacks_only_a_killed_pool_s_last_step_is_refused(cluster, tmp_path):  # noqa: F811
     cluster.start(*SEEDS)
     run = open_run(cluster.file, run="r")
@@ -211,7 +232,7 @@ def test_a_folder_of_an_earlier_release_takes_no_store_without_its_runs(killed):
     killed.store.mkdir()
     (killed.store / MARKER).write_text("another id")
     killed.spawn(*SEEDS)
-    wait_until(lambda: all("none of the runs" in log_of(killed, name) for name in SEEDS))
+    wait_until(lambda: all("lacks a run" in log_of(killed, name) for name in SEEDS))
     killed.kill()
     assert [file.name for file in killed.store.iterdir()] == [MARKER]
     shutil.rmtree(killed.store)

@@ -1,6 +1,7 @@
 // A real assembler on shards that are ill, and holders that pack where a test tells them to.
 #include <gmock/gmock.h>
 
+#include "common/store/manifest_marks.hpp"
 #include "common/store/results.hpp"
 #include "helper/hold/written_packs.hpp"
 #include "helper/publish/assembler.hpp"
@@ -79,6 +80,7 @@ struct Pool {
   // As its run's oldest, unless it is given a procession.
   void begin(StepIndex step, const ProcessionRef& procession = nullptr) {
     outcomes.erase(step);
+    if (!procession && step > 0) std::ignore = mark_manifest(world.files, declaration.id, step - 1);
     scope.spawn(run(step, procession ? procession : std::make_shared<Procession>(process, step)));
   }
   bool publishes(StepIndex step, Duration within) {

@@ -244,8 +244,7 @@ Result<> ShardSet::check_is_own(const ShardView& view, ShardId shard) const {
 
 // Callers take kInvalid, kCorrupt and kNotFound for what they have asked, so a wrong shard is one that is
 // away.
-Result<bool> ShardSet::check_marker(const ShardView& view, ShardId shard) {
-  if (view.stage == kUnused) return false;
+Result<bool> ShardSet::shows_marker(const ShardView& view, ShardId shard) {
   ShardLink& link = *view.links[shard];
   const Result<bool> is_sealed =
       read_shard_marker(link).and_then([&](const std::optional<ShardMarker>& marker) -> Result<bool> {
@@ -256,9 +255,21 @@ Result<bool> ShardSet::check_marker(const ShardView& view, ShardId shard) {
           return marker->is_sealed;
         });
       });
-  link.has_shown_marker = is_sealed.has_value();
   if (is_sealed || is_outage(is_sealed.error())) return is_sealed;
   return fail(Code::kUnavailable, "{}", is_sealed.error().message);
+}
+
+// In a bucket the two requests go side by side.
+Result<bool> ShardSet::check_marker(const ShardView& view, ShardId shard) {
+  if (view.stage == kUnused) return false;
+  ShardLink& link = *view.links[shard];
+  std::future<Result<>> age =
+      std::async(check_age_ && link.is_bucket() ? kOnAThreadIfAny : std::launch::deferred,
+                 [&] { return check_age_ ? check_age_(shard, link) : Result<>(); });
+  Result<bool> is_sealed =
+      shows_marker(view, shard).and_then([&](bool is) { return age.get().map([is] { return is; }); });
+  link.has_shown_marker = is_sealed.has_value();
+  return is_sealed;
 }
 
 Result<> ShardSet::ask(const ShardView& view, ShardId shard, const std::function<Result<>(Store&)>& call) {

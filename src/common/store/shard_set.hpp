@@ -51,6 +51,12 @@ class ShardSet final : public Shards {
   // kInvalid if only a copy's records lead there, so that it may be the original's.
   [[nodiscard]] Result<> check_is_own(const ShardView& view, ShardId shard) const;
 
+  // A copy of a shard has its marker. From now on a shard shows that only if `check` passes too. Call it
+  // before the set is shared.
+  void check_age_by(std::function<Result<>(ShardId, Store&)> check) { check_age_ = std::move(check); }
+  // Without that check. True if it is sealed.
+  Result<bool> shows_marker(const ShardView& view, ShardId shard);
+
   // Calls `call` with the store of a shard that has shown its marker. An error names the shard.
   Result<> ask(const ShardView& view, ShardId shard, const std::function<Result<>(Store&)>& call);
   // Reads its marker now. True if it is sealed. The catalog's is not read, since it is never sealed, and the
@@ -86,6 +92,7 @@ class ShardSet final : public Shards {
 
   const ShardList list_;
   const OpenShard open_;
+  std::function<Result<>(ShardId, Store&)> check_age_;
   std::shared_ptr<ShardLink> catalog_link_;
   Store* catalog_ = nullptr;
   std::shared_ptr<const ShardView> view_;  // Under fork_lock().

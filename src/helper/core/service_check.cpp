@@ -2,11 +2,21 @@
 
 #include "common/async/heartbeat.hpp"
 #include "common/store/ballast.hpp"
+#include "common/store/shards.hpp"
 
 namespace tp {
 namespace {
 
 constexpr Duration kProbeTime = 2s;
+
+// A copy of a shard takes writes too. `part` counts as in Store::parts().
+Result<> probe_part(Store& store, size_t part) {
+  std::vector<ShardInfo> shards = known_shards(store).value_or(std::vector<ShardInfo>());
+  std::erase_if(shards,
+                [](const ShardInfo& one) { return one.has_catalog || one.state > ShardState::kRetiring; });
+  if (part == 0 || part > shards.size()) return {};
+  return probe_shard(store, shards[part - 1].id).map([](const ShardProbe& /*probe*/) {});
+}
 
 Result<> write_and_remove(Store& store, size_t part) {
   const std::vector<Store*> parts = store.parts();
@@ -15,7 +25,7 @@ Result<> write_and_remove(Store& store, size_t part) {
       kRoomProbe;  // Always the same, so that the next try removes what an outage has left.
   const Result<> written = one.put(key, {Buffer(key)});
   const Result<> removed = one.remove(key);
-  return written ? removed : written;
+  return (written ? removed : written).and_then([&] { return probe_part(store, part % parts.size()); });
 }
 
 }  // namespace

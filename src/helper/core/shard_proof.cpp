@@ -9,19 +9,22 @@ constexpr Duration kPatienceWithAShard = 1s;
 
 ShardSet* shard_set_of(Store& store) { return dynamic_cast<ShardSet*>(store.shards().value_or(nullptr)); }
 
-// The marker is read last, so that a bare mount point gives no answer.
+// The marker is read last, so that a bare mount point gives no answer. An older copy must give one.
 Result<> on_marked_shard(Store& store, ShardId shard, const std::function<Result<>(Store&)>& call) {
   ShardSet* const set = shard_set_of(store);
   if (set == nullptr) return fail(Code::kUnavailable, "the store is down");
   return set->view_with(shard).and_then([&](const std::shared_ptr<const ShardView>& view) {
     return set->check_is_own(*view, shard)
-        .and_then([&] { return set->ask(*view, shard, call); })
-        .and_then([&] { return set->is_sealed(*view, shard); })
+        .and_then([&] { return set->shows_marker(*view, shard); })
+        .and_then([&](bool /*is_sealed*/) { return call(*view->links[shard]); })
+        .and_then([&] { return set->shows_marker(*view, shard); })
         .map([](bool /*is_sealed*/) {});
   });
 }
 
+// The probe has the helper note the shard's stamp before it joins.
 Result<bool> leave_on_shard(Store& store, ShardId shard, const std::string& key) {
+  std::ignore = probe_shard(store, shard);
   return on_marked_shard(store, shard, [&](Store& one) { return one.put(key, {}); }).map([] { return true; });
 }
 

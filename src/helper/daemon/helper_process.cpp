@@ -127,6 +127,7 @@ Task<> drain_when_unfit(Loop& loop, const LateStore& store, std::function<void()
 Task<> count_while_in_use(Node& node, LateStore& store) {
   for (;; co_await sleep(node.loop, 2s)) {
     if (!node.directory.runs().empty()) store.note_pool_is_in_use();
+    store.note_is_oldest(node.is_oldest());
   }
 }
 

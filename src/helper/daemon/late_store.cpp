@@ -8,9 +8,12 @@
 #include "helper/setup/allegiance.hpp"
 #include "helper/setup/folder_place.hpp"
 #include "helper/setup/services.hpp"
+#include "helper/setup/twins.hpp"
 
 namespace tp {
 namespace {
+
+constexpr Duration kCountingPeriod = 10s;
 
 bool is_file_of_a_step(std::string_view key) { return key.find("/steps/") != std::string_view::npos; }
 
@@ -33,8 +36,12 @@ void LateStore::keep_trying(const std::stop_token& stop) {
     Result<std::unique_ptr<Store>> store = open_checked_store(pool_, folder_);
     const Result<std::string> identity = store ? identify_store(**store) : std::string();
     if (!identity) store = fail(identity.error());
+    if (const Result<> alone = store ? await_silence_of_twins(stop, **store) : Result<>(); !alone)
+      store = fail(Code::kUnavailable, "{}", alone.error().message);
     const Result<TokenIds> revoked = store ? read_marks(**store, kRevokedTokens) : TokenIds();
     if (!revoked) store = fail(Code::kUnavailable, "{}", revoked.error().message);
+    if (const Result<> begun = store ? begin_counting_shards(**store) : Result<>(); !begun)
+      store = fail(Code::kUnavailable, "{}", begun.error().message);
     const bool is_final = store || store.error().permanent();
     if (!is_final && std::exchange(last_error, store.error().message) != store.error().message)
       spdlog::warn("{}; trying again", last_error);
@@ -53,9 +60,42 @@ void LateStore::keep_trying(const std::stop_token& stop) {
   }
 }
 
+// A twin looks once in each period. If the store fails meanwhile, it may not have seen the question.
+Result<> LateStore::await_silence_of_twins(const std::stop_token& stop, Store& store) {
+  constexpr Duration kPatience = 2 * kCountingPeriod;
+  const Result<bool> may_have = may_have_a_twin(folder_);
+  if (may_have != true) return may_have.map([](bool /*it_has_none*/) {});
+  if (Result<> asked = ask_for_a_twin(folder_, store); !asked) return asked;
+  const Error waiting{
+      Code::kUnavailable,
+      fmt::format("its machine has restarted, so it waits {:g} s for a sign that it is a clone",
+                  to_seconds(kPatience))};
+  spdlog::info("not using the store yet: {}", waiting.message);
+  const auto end = std::chrono::steady_clock::now() + kPatience;
+  for (bool is_last = false; !is_last;) {
+    std::unique_lock lock(mutex_);
+    outcome_ = fail(waiting);
+    changed_.notify_all();
+    changed_.wait_for(lock, stop, 1s, [] { return false; });
+    lock.unlock();
+    is_last = std::chrono::steady_clock::now() >= end;
+    const Result<bool> is_a_twin =
+        stop.stop_requested() ? fail(waiting) : has_a_twin_answered(folder_, store);
+    if (!is_a_twin) return fail(is_a_twin.error());
+    if (*is_a_twin)
+      return give_up_place(folder_).map(
+          [] { restart_process("another helper runs on a twin of its folder"); });
+  }
+  return take_the_place_of_any_twin(folder_, store);
+}
+
+Result<> LateStore::begin_counting_shards(Store& store) {
+  auto* const shards = dynamic_cast<ShardSet*>(store.shards().value_or(nullptr));
+  return shards != nullptr ? shard_counts_.emplace(folder_, pool_, *shards).learn() : Result<>();
+}
+
 // The count also rises in an idle pool, so that no rule for old files takes it.
 void LateStore::keep_counting(const std::stop_token& stop, Store& store) {
-  constexpr Duration kCountingPeriod = 10s;
   constexpr Duration kRetryPeriod = 2s;
   constexpr int kMostIdlePeriods = 360;
   const auto on_raised = [this](CountFile file) {
@@ -63,13 +103,17 @@ void LateStore::keep_counting(const std::stop_token& stop, Store& store) {
     count_ = std::move(file);
   };
   for (int idle = 0; !stop.stop_requested(); ++idle) {
-    if (const std::scoped_lock counting(counting_); judge(store)) {
-      if (is_to_rise_.exchange(false) || idle >= kMostIdlePeriods) {
-        if (!advance_count(folder_, pool_, store, identity_, on_raised)) is_to_rise_ = true;
-        idle = 0;
-      }
-    }
+    std::unique_lock counting(counting_);
+    const bool is_current = judge(store).has_value();
+    const bool rises = is_current && (is_to_rise_.exchange(false) || idle >= kMostIdlePeriods);
+    if (rises && !advance_count(folder_, pool_, store, identity_, on_raised)) is_to_rise_ = true;
+    if (rises) idle = 0;
+    counting.unlock();
     look_for_a_copy(store);
+    std::ignore = answer_any_twin(folder_, store);
+    if (shard_counts_ && is_current && (shard_counts_->take_refusal() || rises)) {
+      if (shard_counts_->learn() && rises && is_oldest_) std::ignore = shard_counts_->raise();
+    }
     std::unique_lock lock(mutex_);
     changed_.wait_for(lock, stop, lapse_ ? kRetryPeriod : kCountingPeriod, [this] { return is_due_; });
     is_due_ = false;
@@ -100,6 +144,10 @@ void LateStore::note_has_joined() {
   const std::scoped_lock lock(mutex_);
   has_joined_ = is_due_ = true;
   changed_.notify_all();
+}
+
+void LateStore::note_is_oldest(bool is_oldest) {
+  if (!is_oldest_.exchange(is_oldest) && is_oldest) is_to_rise_ = true;
 }
 
 Result<> LateStore::look_at_count(Store& store) {

@@ -10,6 +10,7 @@
 #include "common/env/loop.hpp"
 #include "common/pool/pool_file.hpp"
 #include "common/store/forwarding_store.hpp"
+#include "helper/setup/shard_counts.hpp"
 #include "helper/setup/store_counter.hpp"
 
 namespace tp {
@@ -31,6 +32,8 @@ class LateStore final : public ForwardingStore {
   void note_has_joined();
   // Others may write, so the count must rise although this helper has not.
   void note_pool_is_in_use() { is_to_rise_ = true; }
+  // The oldest helper also raises the counts of the shards.
+  void note_is_oldest(bool is_oldest);
   // These two calls also work in a store that takes no write, and so cannot be checked.
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
   Result<std::vector<StoreEntry>> list(const std::string& folder) override;
@@ -43,6 +46,8 @@ class LateStore final : public ForwardingStore {
  private:
   void keep_trying(const std::stop_token& stop);
   [[nodiscard]] Result<std::unique_ptr<Store>> open_to_read() const;
+  Result<> await_silence_of_twins(const std::stop_token& stop, Store& store);
+  Result<> begin_counting_shards(Store& store);
   void keep_counting(const std::stop_token& stop, Store& store);
   void look_for_a_copy(Store& store);
   Result<> judge(Store& store);
@@ -64,6 +69,8 @@ class LateStore final : public ForwardingStore {
   bool has_joined_ = false;
   bool is_due_ = false;                  // The next look at the count.
   std::atomic<bool> is_to_rise_ = true;  // At the next look.
+  std::atomic<bool> is_oldest_ = false;
+  std::optional<ShardCounts> shard_counts_;  // If the store has shards. Only the opener's thread sets it.
   std::jthread opener_;
 };
 

@@ -17,9 +17,8 @@ Result<> wait_if_moved(const PoolFile& pool, const std::filesystem::path& folder
   if (!former) return note_path(folder);
   if (former->host.empty()) {
     spdlog::warn(
-        "not joining, since a copy of {} has taken its place. If that was a mistake, end the copy's helper "
-        "and "
-        "run `tidepool take-over`",
+        "not joining, since a copy of {} has taken its place, or this is a clone of a folder that is in use. "
+        "To go on with this one, end the other's helper and run `tidepool take-over`",
         folder.string());
   } else {
     spdlog::warn(

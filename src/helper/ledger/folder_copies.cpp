@@ -23,18 +23,6 @@ bool is_of_opening(const Epoch& link, const Epoch& epoch) {
   return !differ(link.number == link.opened ? link.id : link.opened_id, epoch.opened_id);
 }
 
-// Deleting from a store that takes no write leaves no mark, but removes `intact`.
-Result<bool> has_step(Store& store, const RunId& run, StepIndex step) {
-  const std::string key = layout::manifest(run, step);
-  for (const std::string& place : {key, aside(run, key), key}) {  // It may be on its way back.
-    if (const Result<bool> found = has_file(store, place); found != false) return found;
-  }
-  const Result<Marks> marks = read_marks(store, run);
-  if (!marks) return fail(marks.error());
-  if (marks->cover(step)) return true;
-  return has_file(store, layout::intact(run)).map(std::logical_not());
-}
-
 // False if the folder is away. Nothing is put aside, since the chain has it.
 Result<bool> write_copy(Store& store, const RunId& run, const std::string& key, const WriteFile& write) {
   return write_run_file(store, run, key,
@@ -93,6 +81,18 @@ Result<StepIndex> count_proven(Store& store, const RunId& run, const MergedLedge
 }
 
 }  // namespace
+
+// Deleting from a store that takes no write leaves no mark, but removes `intact`.
+Result<bool> has_step(Store& store, const RunId& run, StepIndex step) {
+  const std::string key = layout::manifest(run, step);
+  for (const std::string& place : {key, aside(run, key), key}) {  // It may be on its way back.
+    if (const Result<bool> found = has_file(store, place); found != false) return found;
+  }
+  const Result<Marks> marks = read_marks(store, run);
+  if (!marks) return fail(marks.error());
+  if (marks->cover(step)) return true;
+  return has_file(store, layout::intact(run)).map(std::logical_not());
+}
 
 Result<bool> has_opening(Store& store, const RunId& run, const Epoch& epoch) {
   // Before its first opening a run has nothing to copy, and the start of a chain has no link.

@@ -9,6 +9,8 @@
 
 namespace tp {
 
+// False only if the folder has no trace of this published step, and nothing shows that it was deleted.
+Result<bool> has_step(Store& store, const RunId& run, StepIndex step);
 // True if the folder was the run's when the ledger of `epoch` last came out of the store.
 Result<bool> has_opening(Store& store, const RunId& run, const Epoch& epoch);
 // That, and if `head` is parked, the folder also has what was there by then. Otherwise it may only be read.

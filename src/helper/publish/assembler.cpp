@@ -282,6 +282,9 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     co_return without_records(declaration, step.step, std::move(*collection));
   }
   times.transfer(collection->waited, StageTimes::kIndexes, StageTimes::kPacks);
+  std::optional<Inbox<Result<>>> looking_back;
+  if (step.step > 0 && procession->next_at(Procession::Gate::kVisible) == step.step)
+    looking_back = node_.in_store(Lane::kPublish, check_predecessor, step);
   const Instant shown = collection->shown;
   holders.merge(collection->writers);
   const uint64_t bytes = declaration.writers > 0 ? memory_to_draft(collection->records) : 0;
@@ -341,6 +344,9 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     const Result<> noted = co_await node_.in_store(Lane::kPublish, enlist_for_upkeep, step.run);
     if (!noted) co_return fail(noted.error());
   }
+  Result<> follows;
+  if (looking_back) follows = co_await *looking_back;
+  if (!follows) co_return fail(follows.error());
   using Outcome = ManifestWriter::Outcome;
   const Result<Outcome> written = co_await writer_.write(step, std::move(manifest), shown, procession, times);
   if (!written) co_return fail(written.error());

@@ -92,6 +92,18 @@ Result<bool> find_published(Store& store, const StepName& step) {
   return verdict.map(&StepVerdict::lets_copies_go);
 }
 
+Result<> check_predecessor(Store& store, const StepName& step) {
+  const StepIndex before = step.step - 1;
+  Result<bool> is_there = has_file(store, manifest_mark(step.run, before));
+  if (is_there == false) is_there = has_step(store, step.run, before);
+  if (is_there != false) return is_there.map([](bool /*it_is*/) {});
+  return fail(
+      Code::kConflict,
+      "the store lacks the step before, which was published, so it may have gone back. This step's blocks "
+      "are kept; put {} and its step's files back",
+      layout::manifest(step.run, before));
+}
+
 struct ManifestWriter::Job {
   StepName step;
   std::shared_ptr<Manifest> manifest;

@@ -12,6 +12,10 @@ namespace tp {
 // kConflict if the step is damaged, since another file then has its manifest's name.
 Result<bool> find_published(Store& store, const StepName& step);
 
+// Blocks. For a step whose predecessor is published. kConflict if the store has no trace of that one, as when
+// it has gone back by less than the helpers' counts show. The run must then not go on there.
+Result<> check_predecessor(Store& store, const StepName& step);
+
 class ManifestWriter {
  public:
   enum class Outcome : uint8_t { kCreated, kWasThere, kDroppedOut };

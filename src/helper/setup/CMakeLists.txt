@@ -1,1 +1,1 @@
-tidepool_module(setup tp_protocol tp_pool tp_etcd tp_disk)
+tidepool_module(setup tp_protocol tp_pool tp_etcd tp_disk tp_ledger)

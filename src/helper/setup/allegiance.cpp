@@ -90,9 +90,7 @@ Result<std::string> identify_store(Store& store) {
 }
 
 Result<> remember_store(const fs::path& folder, const std::string& location, const std::string& identity) {
-  return write_note(folder, ServedStore{identity, location, folder.string()}).and_then([&] {
-    return forget_earlier_runs(folder);
-  });
+  return write_note(folder, ServedStore{identity, location, folder.string()});
 }
 
 Result<std::string> recall_store(const fs::path& folder, const std::string& location) {

@@ -1,6 +1,6 @@
-// Release 0.3.0 and earlier noted no store in a helper's folder. To any store but its own, all the runs in
-// its journals would seem to have been removed. So it takes only a store that has one of them. These calls
-// block.
+// Release 0.3.1 and earlier kept no count in the store. To another store, or to an older copy of its own,
+// runs in such a folder's journals would seem to have been removed. So until it has a count, the folder takes
+// only a store that has each of them, with the last step that its ledger had as published. These calls block.
 #pragma once
 
 #include <filesystem>
@@ -9,10 +9,11 @@
 
 namespace tp {
 
-// Call it before the journals are opened, at this release's first start in a folder that names no store.
+// Call it before the journals are opened, at this release's first start in a folder.
 Result<> note_earlier_runs(const std::filesystem::path& folder);
-// True if the store has one of those, or there were none.
-Result<bool> has_an_earlier_run(const std::filesystem::path& folder, Store& store);
+bool has_noted_earlier_runs(const std::filesystem::path& folder);
+// True if the store has all of those.
+Result<bool> has_earlier_runs(const std::filesystem::path& folder, Store& store);
 Result<> forget_earlier_runs(const std::filesystem::path& folder);
 
 }  // namespace tp

@@ -74,7 +74,7 @@ Result<> note_first_place(const fs::path& folder, bool has_drained) {
   if (has_drained) return note_place(folder);
   std::error_code unknown;
   if (fs::exists(folder / FolderPlace::kFile, unknown) || unknown) return {};
-  return (serves_a_store(folder) ? Result<>() : note_earlier_runs(folder)).map([&] {
+  return note_earlier_runs(folder).map([&] {
     std::ignore = note_place(folder);  // A helper must start on a full disk too.
   });
 }

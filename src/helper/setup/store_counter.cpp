@@ -1,7 +1,5 @@
 #include "helper/setup/store_counter.hpp"
 
-#include <set>
-
 #include "common/format/layout.hpp"
 #include "common/store/identity.hpp"
 #include "common/store/keys.hpp"
@@ -13,46 +11,21 @@
 #include "helper/setup/allegiance.hpp"
 #include "helper/setup/earlier_holdings.hpp"
 #include "helper/setup/folder_notes.hpp"
-#include "helper/setup/folder_place.hpp"
+#include "helper/setup/noted_count.hpp"
+#include "helper/setup/twins.hpp"
 
 namespace tp {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kCounters = ".pools/counters";
 constexpr const char* kTakeOvers = ".pools/take-overs";
-
-struct NotedCount {
-  static constexpr const char* kFile = "count";
-  std::string name = random_name();
-  uint64_t count = 0;
-  std::set<std::string> take_overs;  // Those that the store had by then.
-  FileStamp stamp;
-  MSGPACK_DEFINE(name, count, take_overs, stamp)
-
-  [[nodiscard]] std::string key() const { return fmt::format("{}/{}-{:012}", kCounters, name, count); }
-};
 
 struct StoredCount {
   std::string pool;
   std::string identity;
   MSGPACK_DEFINE(pool, identity)
 };
-
-std::string id_of(const PoolFile& pool) { return derive_pool_id(pool.credentials.key, pool.etcd_prefix); }
-
-// What follows `stem` and a dash, in the names of the folder's files.
-Result<std::set<std::string>> list_suffixes(Store& store, const char* folder, const std::string& stem) {
-  return store.list(folder).map([&](const std::vector<StoreEntry>& files) {
-    std::set<std::string> suffixes;
-    for (const StoreEntry& file : files) {
-      if (file.is_file_ending("") && file.name.starts_with(stem + '-'))
-        suffixes.insert(file.name.substr(stem.size() + 1));
-    }
-    return suffixes;
-  });
-}
 
 // The store's count may be higher than the noted one, if the folder is on an old disk.
 Result<uint64_t> read_count(Store& store, const NotedCount& noted) {
@@ -63,17 +36,11 @@ Result<uint64_t> read_count(Store& store, const NotedCount& noted) {
   });
 }
 
-// Empty in a bucket.
-Result<FileStamp> stamp_in(Store& store, const std::string& key) {
-  return store.parts().front()->root().and_then(
-      [&](const StoreRoot* root) { return root != nullptr ? stamp_of(root->path() / key) : FileStamp(); });
-}
-
 Result<bool> shows_count(const fs::path& folder, const PoolFile& pool, Store& store,
                          const NotedCount& noted) {
   if (noted.count == 0) {
     const Result<bool> has_moved = has_store_moved(folder, pool.store);
-    return has_moved == false ? has_an_earlier_run(folder, store) : has_moved.map(std::logical_not());
+    return has_moved == false ? has_earlier_runs(folder, store) : has_moved.map(std::logical_not());
   }
   const Result<uint64_t> count = read_count(store, noted);
   if (!count || *count != noted.count) return count.map([&](uint64_t found) { return found > noted.count; });
@@ -123,6 +90,30 @@ Result<bool> put_marker_back_from(const PoolFile& pool, const fs::path& folder) 
 
 }  // namespace
 
+std::string id_of_pool(const PoolFile& pool) {
+  return derive_pool_id(pool.credentials.key, pool.etcd_prefix);
+}
+
+Result<std::set<std::string>> list_suffixes(Store& store, const char* folder, const std::string& stem) {
+  return store.list(folder).map([&](const std::vector<StoreEntry>& files) {
+    std::set<std::string> suffixes;
+    for (const StoreEntry& file : files) {
+      if (file.is_file_ending("") && file.name.starts_with(stem + '-'))
+        suffixes.insert(file.name.substr(stem.size() + 1));
+    }
+    return suffixes;
+  });
+}
+
+Result<std::set<std::string>> list_take_overs(Store& store, const PoolFile& pool) {
+  return list_suffixes(store, kTakeOvers, id_of_pool(pool));
+}
+
+Result<FileStamp> stamp_in(Store& store, const std::string& key) {
+  return store.parts().front()->root().and_then(
+      [&](const StoreRoot* root) { return root != nullptr ? stamp_of(root->path() / key) : FileStamp(); });
+}
+
 Result<bool> is_there(const CountFile& file, Store& store) {
   if (store.parts().front()->root() == nullptr) return has_file(store, file.key);
   const Result<FileStamp> stamp = stamp_in(store, file.key);
@@ -138,25 +129,26 @@ Result<bool> has_count(const fs::path& folder, const PoolFile& pool, Store& stor
   if (!note) return fail(note.error());
   const NotedCount noted = note->value_or(NotedCount());
   if (Result<bool> shows = shows_count(folder, pool, store, noted); shows != false) return shows;
-  return list_suffixes(store, kTakeOvers, id_of(pool)).map([&](const std::set<std::string>& take_overs) {
+  return list_take_overs(store, pool).map([&](const std::set<std::string>& take_overs) {
     return !std::ranges::includes(noted.take_overs, take_overs);
   });
 }
 
 Error older_copy_error(const fs::path& folder, const PoolFile& pool) {
   constexpr const char* kOrElse = "or go on with this one by `tidepool take-over`";
-  if (!serves_a_store(folder)) {
-    return {Code::kUnavailable,
-            fmt::format("the store has none of the runs that an earlier release has left in {}. Use their "
-                        "store, {}",
-                        folder.string(), kOrElse)};
-  }
   if (has_store_moved(folder, pool.store).value_or(false)) {
     return {
         Code::kConflict,
         fmt::format("nothing shows that it is the store that {} holds blocks for, so it is a copy of that "
                     "and may be older. Use that store, {}",
                     folder.string(), kOrElse)};
+  }
+  if (has_noted_earlier_runs(folder)) {
+    return {Code::kUnavailable,
+            fmt::format(
+                "the store lacks a run or a published step that an earlier release has noted in {}, so it "
+                "may be another or an older copy. Use that release's store, {}",
+                folder.string(), kOrElse)};
   }
   return {Code::kUnavailable,
           fmt::format("the store is an older copy of the one that {} holds blocks for. Put that one back, {}",
@@ -178,10 +170,11 @@ Result<> advance_count(const fs::path& folder, const PoolFile& pool, Store& stor
   NotedCount next = last;
   const Result<uint64_t> count = *note ? read_count(store, last) : 0;
   if (!count) return fail(count.error());
-  Result<std::set<std::string>> take_overs = list_suffixes(store, kTakeOvers, id_of(pool));
+  Result<std::set<std::string>> take_overs = list_take_overs(store, pool);
   if (!take_overs) return fail(take_overs.error());
   next.take_overs.merge(*take_overs);
   next.count = std::max(last.count, *count) + 1;
+  next.mounting = mounting_of(folder).value_or("");
   const bool is_taken_over = next.take_overs != last.take_overs;
   if (*count > last.count) last.stamp = {};
   last.count = is_taken_over ? *count : next.count - 1;
@@ -195,7 +188,7 @@ Result<> advance_count(const fs::path& folder, const PoolFile& pool, Store& stor
     });
   };
   // Every writer of a key writes the same, and none is written again once it has been noted.
-  return store.put(next.key(), {wrap(FileKind::kStoreCount, StoredCount{id_of(pool), identity})})
+  return store.put(next.key(), {wrap(FileKind::kStoreCount, StoredCount{id_of_pool(pool), identity})})
       .and_then([&] { return stamp_in(store, next.key()); })
       .map([&](FileStamp stamp) { next.stamp = stamp; })
       .and_then(check_is_same)
@@ -203,29 +196,8 @@ Result<> advance_count(const fs::path& folder, const PoolFile& pool, Store& stor
       .map([&] {
         on_raised({next.key(), next.stamp});
       })
+      .and_then([&] { return forget_earlier_runs(folder); })
       .and_then([&] { return last.count > 0 ? store.remove(last.key()) : Result<>(); });
-}
-
-Result<bool> is_replaced_by_a_copy(const fs::path& folder, Store& store) {
-  const Result<std::optional<NotedCount>> note = read_note<NotedCount>(folder);
-  if (!note) return fail(note.error());
-  const std::optional<NotedCount>& noted = *note;
-  if (!noted) return false;
-  const Result<FolderPlace> place = read_place(folder);
-  if (!place) return fail(place.error());
-  if (place->host.empty()) return false;
-  const std::string key = ".pools/moves/" + noted->name;
-  const std::vector<std::string>& own = place->moves;
-  if (own.empty() || place->is_move_told) {
-    const Result<Buffer> last = store.read_all(key);
-    if (!last && last.error().code != Code::kNotFound) return fail(last.error());
-    if (last && std::ranges::count(own, last->text()) == 0) return true;
-    // A store that was restored may have an earlier one of its own moves, or none.
-    if (own.empty() || (last && last->text() == own.back())) return false;
-  }
-  return store.put(key, {Buffer(std::string(own.back()))})
-      .and_then([&] { return note_move_is_told(folder); })
-      .map([] { return false; });
 }
 
 Result<> check_marker_is_not_lost(Store& store) {
@@ -241,7 +213,7 @@ Result<bool> put_marker_back(const PoolFile& pool, bool replaces) {
   const Result<std::unique_ptr<Store>> store = open_store(pool.store, StoreAge::kMayBeNew);
   if (!store) return fail(store.error());
   restore_shards_ids(**store);
-  const Result<std::string> identity = recall_identity(**store, id_of(pool));
+  const Result<std::string> identity = recall_identity(**store, id_of_pool(pool));
   if (!identity) return fail(identity.error());
   return put_id(**store, *identity, replaces);
 }
@@ -255,7 +227,7 @@ Result<bool> take_over_store(const PoolFile& pool, const fs::path& helper_folder
         return check_marker_is_not_lost(*store)
             .and_then([&] { return mark_store(*store); })
             .and_then([&] {
-              return store->put(fmt::format("{}/{}-{}", kTakeOvers, id_of(pool), random_name()), {});
+              return store->put(fmt::format("{}/{}-{}", kTakeOvers, id_of_pool(pool), random_name()), {});
             })
             .map([&] { return *is_put; });
       })

@@ -5,15 +5,23 @@
 // to go on with it. These calls block.
 //
 //   .pools/counters/FOLDER-COUNT    [pool, the store's id]; FOLDER is drawn by a helper's folder
-//   .pools/moves/FOLDER             FolderPlace::move of the copy of that folder that was last let in
 //   .pools/take-overs/POOL-RANDOM   (empty)
 #pragma once
+
+#include <set>
 
 #include "common/pool/pool_file.hpp"
 #include "common/store/store.hpp"
 #include "helper/setup/file_stamp.hpp"
 
 namespace tp {
+
+std::string id_of_pool(const PoolFile& pool);
+// What follows `stem` and a dash, in the names of the folder's files.
+Result<std::set<std::string>> list_suffixes(Store& store, const char* folder, const std::string& stem);
+Result<std::set<std::string>> list_take_overs(Store& store, const PoolFile& pool);
+// Empty in a bucket.
+Result<FileStamp> stamp_in(Store& store, const std::string& key);
 
 struct CountFile {
   std::string key;
@@ -25,7 +33,8 @@ Result<bool> is_there(const CountFile& file, Store& store);
 
 // False if the store lacks the count that the folder has noted, and has not been taken over since. A folder
 // that holds nothing for any store forgets its count. One that has noted none, as those of earlier releases,
-// takes only a store that is where it was and has one of its runs.
+// takes only a store that is where it was and has all that its journals
+// name.
 Result<bool> has_count(const std::filesystem::path& folder, const PoolFile& pool, Store& store);
 // kConflict if the pool file names a new location, and otherwise kUnavailable.
 Error older_copy_error(const std::filesystem::path& folder, const PoolFile& pool);
@@ -35,10 +44,6 @@ Result<> check_count(const std::filesystem::path& folder, const PoolFile& pool, 
 // check_count(). `identity` is from identify_store().
 Result<> advance_count(const std::filesystem::path& folder, const PoolFile& pool, Store& store,
                        const std::string& identity, const std::function<void(CountFile)>& on_raised);
-
-// True if a copy of the folder has been let in since this one was. A folder that has just been let in says so
-// instead. Call it only while its helper is in the pool.
-Result<bool> is_replaced_by_a_copy(const std::filesystem::path& folder, Store& store);
 
 // kUnavailable if the store has lost its id, which helpers' folders may still name. It must not get a new
 // one.

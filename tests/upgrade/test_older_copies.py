@@ -1,0 +1,45 @@
+"""Helpers of release 0.3.1 were killed, and are upgraded while an older copy is at their store's location."""
+
+import shutil
+
+import pytest
+
+from cli.test_take_over import await_refusal
+from support.cluster import SEEDS
+from support.layout import RunPaths
+from upgrade import runs, sites
+from upgrade.test_recorded_pools import go_on
+
+
+def files_in(folder):
+    return {file for file in folder.rglob("*") if file.is_file()}
+
+
+@pytest.mark.parametrize("lacks", ["a run", "a run's last step"])
+def test_a_folder_of_release_0_3_1_gives_an_older_copy_of_its_store_no_block(tmp_path, monkeypatch, lacks):
+    with sites.new_site(tmp_path, "folder", monkeypatch) as (killed, store):
+        sites.unpack(killed, store, "68db136-folder-killed")
+        real = shutil.copytree(store.folder, tmp_path / "real")
+        if lacks == "a run":
+            store.remove("declared")
+        else:
+            RunPaths(store.folder, "declared").manifest(runs.PUBLISHED[-1]).unlink()
+        before = files_in(store.folder)
+        killed.start(*SEEDS)
+        await_refusal(killed)
+        killed.kill()
+        assert files_in(store.folder) == before
+        store.load(real)
+        killed.start(*SEEDS)
+        go_on(killed)
+
+
+def test_it_goes_on_without_a_run_that_was_moved_away_once_the_store_is_taken_over(tmp_path, monkeypatch):
+    with sites.new_site(tmp_path, "folder", monkeypatch) as (killed, store):
+        sites.unpack(killed, store, "68db136-folder-killed")
+        store.remove("declared")
+        killed.start(*SEEDS)
+        await_refusal(killed)
+        killed.run("take-over")
+        with runs.job(killed.file) as client:
+            runs.Whole(client, "whole").send(runs.HALF_BUILT, [1])
