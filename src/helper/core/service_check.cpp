@@ -1,31 +1,13 @@
 #include "helper/core/service_check.hpp"
 
 #include "common/async/heartbeat.hpp"
-#include "common/store/ballast.hpp"
-#include "common/store/shards.hpp"
 
 namespace tp {
 namespace {
 
-constexpr Duration kProbeTime = 2s;
-
-// A copy of a shard takes writes too. `part` counts as in Store::parts().
-Result<> probe_part(Store& store, size_t part) {
-  std::vector<ShardInfo> shards = known_shards(store).value_or(std::vector<ShardInfo>());
-  std::erase_if(shards,
-                [](const ShardInfo& one) { return one.has_catalog || one.state > ShardState::kRetiring; });
-  if (part == 0 || part > shards.size()) return {};
-  return probe_shard(store, shards[part - 1].id).map([](const ShardProbe& /*probe*/) {});
-}
-
-Result<> write_and_remove(Store& store, size_t part) {
-  const std::vector<Store*> parts = store.parts();
-  Store& one = *parts[part % parts.size()];
-  const std::string key =
-      kRoomProbe;  // Always the same, so that the next try removes what an outage has left.
-  const Result<> written = one.put(key, {Buffer(key)});
-  const Result<> removed = one.remove(key);
-  return (written ? removed : written).and_then([&] { return probe_part(store, part % parts.size()); });
+// Of a store with shards it tries the catalog, without which nothing is published.
+Result<std::vector<ShardHealth>> try_catalog(Store& store) {
+  return try_a_write(*store.parts().front()).map([&] { return shards_to_check(store); });
 }
 
 }  // namespace
@@ -44,10 +26,13 @@ Task<> ServiceCheck::answer(Caller caller) {
   const Heartbeat heartbeat(node_.loop, caller, 100ms);
   const Instant store_due = trying_store_since_.value_or(node_.loop.now()) + kProbeTime;
   while (trying_store_since_ && node_.loop.now() < store_due) co_await tried_.until(store_due);
-  if (trying_store_since_)
-    health_.store_error = fmt::format("it takes over {:g} s to write a small file", to_seconds(kProbeTime));
+  if (trying_store_since_) health_.store_error = too_slow_for_a_probe();
+  std::vector<ShardHealth> shards;
+  if (health_.store_error.empty()) shards = co_await shards_.check(health_.shards);
   while (trying_etcd_) co_await tried_.until(Instant::max());
-  caller.reply(Result<ServiceHealth>(health_));
+  ServiceHealth health = health_;
+  health.shards = std::move(shards);
+  caller.reply(Result<ServiceHealth>(std::move(health)));
 }
 
 Task<> ServiceCheck::try_etcd() {
@@ -68,9 +53,9 @@ Task<> ServiceCheck::try_etcd() {
 
 Task<> ServiceCheck::try_store() {
   trying_store_since_ = node_.loop.now();
-  const Result<> written = co_await node_.in_store(Lane::kControl, write_and_remove, part_);
+  const Result<std::vector<ShardHealth>> written = co_await node_.in_store(Lane::kControl, try_catalog);
   health_.store_error = written ? "" : written.error().message;
-  if (written) ++part_;
+  if (written) health_.shards = *written;
   trying_store_since_.reset();
   tried_.notify();
 }

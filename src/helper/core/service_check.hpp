@@ -2,7 +2,7 @@
 // helper is sure to have a way to both.
 #pragma once
 
-#include "helper/node/node.hpp"
+#include "helper/core/shard_check.hpp"
 
 namespace tp {
 
@@ -21,7 +21,7 @@ class ServiceCheck {
   // One try of each at a time serves all callers, so a store that hangs takes one thread.
   bool trying_etcd_ = false;
   std::optional<Instant> trying_store_since_;
-  size_t part_ = 0;  // Of a sharded store. It moves on only from one that works.
+  ShardCheck shards_{node_};
   ServiceHealth health_;
   Signal tried_;
   Scope scope_;

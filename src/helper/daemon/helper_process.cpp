@@ -26,6 +26,7 @@
 #include "helper/daemon/restart.hpp"
 #include "helper/daemon/retrial.hpp"
 #include "helper/daemon/revocations.hpp"
+#include "helper/daemon/setup_watch.hpp"
 #include "helper/daemon/stop_signals.hpp"
 #include "helper/disk/segment_journal.hpp"
 #include "helper/node/level.hpp"

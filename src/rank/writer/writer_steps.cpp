@@ -117,6 +117,7 @@ Result<uint64_t> Writer::begin_step(Seated seat, int64_t number, const StepLabel
   const Result<> admitted = admit_put(*seat.run, attempt.index);
   if (!admitted) seat.steps->abandon(attempt.serial, {});
   if (admitted) seat.run->watch.note_number(attempt.index, number);
+  if (admitted && seat.steps->seat() == 0) connection_.note_begun(seat.run->handle, attempt.index, number);
   advance(*seat.run, std::move(lock));
   return admitted.map([&] { return attempt.serial; });
 }
