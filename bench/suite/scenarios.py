@@ -9,7 +9,7 @@ from typing import Any
 
 from suite import (all_day, costs, cpu, failures, handover, ill_store, limits, links, many_fields, open_steps,
                    parts, peak_faults, plugins, publishing, reads, step_limits, steps, steps_faults,
-                   upgrading, users)
+                   upgrading, users, visible)
 from suite.capped import capped_loopback
 from suite.derived import beside_a_burst, q_criterion
 from suite.peer import run_adios2
@@ -121,6 +121,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "cpu": cpu.for_a_raw_gb,
     },
     "costs": costs.SCENARIOS,
+    "visible": visible.SCENARIOS,
     "links": {
         "links-ranks": partial(links.burst, links.real_ranks),
         "links-cores": partial(links.burst, links.real_ranks, shape=links.Shape(senders=1, own_cores=True)),
