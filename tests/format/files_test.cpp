@@ -82,6 +82,29 @@ TEST(Pack, ItsIndexPointsAtEachBody) {
                             [](const Buffer& bytes) { return decode_pack_index(bytes.span()); });
 }
 
+TEST(Pack, ItsSectionsGiveOneIndexFromTheFileAndFromTheirEnvelopes) {
+  const std::vector<Record> records = sample_records();
+  for (const size_t in_last : {0, 1}) {
+    PackContents pack;
+    for (size_t at = 0; at + in_last < records.size(); ++at) pack.add_section({&records[at], 1});
+    const Buffer start = join(pack.pieces);
+    EXPECT_EQ(start.size() % 4096, 0);
+    pack.add_last_section(std::span(records).last(in_last));
+    const Buffer file = join(pack.pieces);
+    for (const auto& entries :
+         {must(decode_pack_index(file.span())), must(decode_pack_envelopes(join(pack.envelopes).span()))}) {
+      ASSERT_EQ(entries.size(), records.size());
+      for (size_t at = 0; at < records.size(); ++at)
+        EXPECT_EQ(file.slice(entries[at].offset, entries[at].header.body_size()).text(),
+                  join(records[at].body).text());
+    }
+    EXPECT_TRUE(check_pack(file));
+    EXPECT_TRUE(fails_with(check_pack(start), Code::kCorrupt, "cut short"));
+    expect_all_damage_is_seen(join(pack.envelopes),
+                              [](const Buffer& bytes) { return decode_pack_envelopes(bytes.span()); });
+  }
+}
+
 TEST(Manifest, LeavesOutALabelThatIsDisputed) {
   std::vector<Record> records = sample_records();
   records[1].header.label = {.cycle = 9, .time = 0.5};

@@ -6,6 +6,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tp;
   static const Declaration declaration = sample_declaration();
   const Buffer pack = enveloped(FileKind::kPackIndex, data, size);
+  std::ignore = decode_pack_envelopes(join({pack, pack, encode_pack({}).front()}).span());
   if (!decode_pack_index(pack.span())) return 0;
   std::vector<PackedRecord> records = packed("a.pack", pack);
   std::erase_if(records, [](const PackedRecord& record) {

@@ -42,15 +42,36 @@ TEST(CheckedWrites, AFolderNamesNoFileThatReadsBackDamaged) {
   }
 }
 
-TEST(CheckedWrites, AFolderHasItsOwnerCheckAFileBetweenWritingAndNamingIt) {
+TEST(CheckedWrites, AFolderFindsItsOwnersChecksumsOnWhatItReadsBack) {
+  const ScratchFolder scratch;
+  const std::unique_ptr<Store> store = must(open_store(scratch.path));
+  for (const size_t size : {size_t{100}, size_t{1} << 20, size_t{9} << 20}) {
+    const Buffers pack{Buffer(std::string(size / 2, 'a')), Buffer(std::string(size / 2, 'b'))};
+    const Buffer whole = join(pack);
+    std::vector<StoredChunk> checksums;
+    for (const auto& [from, to] : {std::pair{size_t{0}, size / 3}, {size / 3, size - 1}, {size - 1, size}})
+      checksums.push_back({static_cast<uint32_t>(to - from), checksum(whole.slice(from, to - from).span())});
+    const ContentsCheck check(pack, checksums);
+    for (StoredChunk& chunk : checksums) {
+      chunk.checksum ^= 1;
+      EXPECT_FALSE(store->put("run/pack", pack));
+      chunk.checksum ^= 1;
+    }
+    writes_to_damage = 1;
+    EXPECT_FALSE(store->put("run/pack", pack));
+    EXPECT_FALSE(check.has_passed());
+    EXPECT_THAT(names_in(*store, "run"), testing::IsEmpty());
+    must(store->put("sound", pack));
+    EXPECT_TRUE(check.has_passed());
+  }
+}
+
+TEST(CheckedWrites, AFolderNamesNoFileThatHasChangedInMemory) {
   const ScratchFolder scratch;
   const std::unique_ptr<Store> store = must(open_store(scratch.path));
   const Buffers pack = text("pack");
-  const ContentsCheck check(pack, [&] {
-    EXPECT_FALSE(std::filesystem::is_empty(scratch / "run"));
-    EXPECT_FALSE(std::filesystem::exists(scratch / "run/pack"));
-    return false;
-  });
+  const std::vector<StoredChunk> checksums{{4, checksum(bytes_of("back"))}};
+  const ContentsCheck check(pack, checksums);
   EXPECT_FALSE(store->put("run/pack", pack));
   EXPECT_FALSE(store->put_leaving("run/pack", pack, 1));
   must(store->put("run/other", text("pack")));
@@ -61,7 +82,8 @@ TEST(CheckedWrites, ABucketGetsNothingThatItsOwnerFindsChanged) {
   ::setenv("no_proxy", "127.0.0.1", 1);
   const ScriptedServer server({HttpReply{}});
   const Buffers pack = text("pack");
-  const ContentsCheck check(pack, [] { return false; });
+  const std::vector<StoredChunk> checksums{{4, checksum(bytes_of("back"))}};
+  const ContentsCheck check(pack, checksums);
   EXPECT_FALSE(make_s3_store({.bucket = "bucket", .endpoints = {server.endpoint()}})->put("key", pack));
   EXPECT_TRUE(server.requests().empty());
 }

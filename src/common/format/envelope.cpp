@@ -46,9 +46,9 @@ uint16_t newest_version(FileKind kind) {
     case FileKind::kStripe:
     case FileKind::kEpoch:
     case FileKind::kAttributes:
+    case FileKind::kPackIndex:
       return 3;
     case FileKind::kRecord:
-    case FileKind::kPackIndex:
     case FileKind::kManifest:
     case FileKind::kShardMarker:
       return 2;

@@ -23,6 +23,32 @@ struct SpreadIndex {
   [[nodiscard]] uint16_t format_version() const { return 2; }
 };
 
+// Every version can be read as this one.
+struct SectionIndex {
+  std::vector<RecordHeader> headers;
+  std::vector<uint32_t> groups;
+  uint32_t sum_bytes = 0;
+  bool has_next = false;
+  MSGPACK_DEFINE(headers, groups, sum_bytes, has_next)
+
+  [[nodiscard]] uint16_t format_version() const { return 3; }
+};
+
+// So that each section can be written and read back past the page cache.
+constexpr uint64_t kSectionAlignment = 4096;
+
+uint64_t padding_after(uint64_t offset) { return -offset % kSectionAlignment; }
+
+std::vector<RecordHeader> headers_of(std::span<const Record> records) {
+  std::vector<RecordHeader> headers;
+  headers.reserve(records.size());
+  for (const Record& record : records) {
+    invariant(total_size(record.body) == record.header.body_size(), "a record's body matches its header");
+    headers.push_back(record.header);
+  }
+  return headers;
+}
+
 // Each field has a group, after that of the tables. A record that makes no sense stays whole in the first.
 std::vector<uint32_t> groups_by_field(std::span<const Record> records,
                                       const std::map<uint32_t, PartTable>& tables) {
@@ -55,30 +81,7 @@ Buffer sum_to_store(const std::map<uint32_t, PartTable>& tables) {
   return summed.size() <= kMostStoredSumBytes ? summed : Buffer();
 }
 
-Buffers encode_spread_pack(std::span<const Record> records, std::vector<RecordHeader> headers) {
-  std::map<uint32_t, PartTable> tables;
-  for (uint32_t i = 0; i < records.size(); ++i) {
-    if (!records[i].header.part) continue;
-    if (Result<PartTable> table = decode_part_table(records[i])) tables.emplace(i, std::move(*table));
-  }
-  // The sum of one part would only repeat its table.
-  const Buffer summed =
-      tables.size() == records.size() && records.size() > 1 ? sum_to_store(tables) : Buffer();
-  const SpreadIndex index{std::move(headers), groups_by_field(records, tables),
-                          static_cast<uint32_t>(summed.size())};
-  std::vector<Buffers> grouped(std::ranges::max(index.groups) + 1);
-  auto group = index.groups.begin();
-  for (const Record& record : records) {
-    PieceCutter body(record.body);
-    for (const StoredChunk& chunk : record.header.chunks) body.take(chunk.size, grouped[*group++]);
-  }
-  Buffers pieces{wrap(FileKind::kPackIndex, index)};
-  if (!summed.empty()) pieces.push_back(summed);
-  for (Buffers& chunks : grouped) std::ranges::move(chunks, std::back_inserter(pieces));
-  return pieces;
-}
-
-Result<> place_spread_chunks(const SpreadIndex& index, uint64_t start, std::span<PackEntry> entries) {
+Result<> place_spread_chunks(const SectionIndex& index, uint64_t start, std::span<PackEntry> entries) {
   size_t chunks = 0;
   for (const PackEntry& entry : entries) chunks += entry.header.chunks.size();
   if (index.groups.size() != chunks || std::ranges::max(index.groups) > chunks)
@@ -105,10 +108,6 @@ Result<> place_spread_chunks(const SpreadIndex& index, uint64_t start, std::span
   return {};
 }
 
-bool has_a_part(std::span<const RecordHeader> headers) {
-  return std::ranges::any_of(headers, [](const RecordHeader& header) { return header.part.has_value(); });
-}
-
 }  // namespace
 
 std::vector<FileRange> PackEntry::ranges() const {
@@ -118,34 +117,100 @@ std::vector<FileRange> PackEntry::ranges() const {
   return all;
 }
 
-Buffers encode_pack(std::span<const Record> records) {
-  PackIndex index;
-  Buffers pieces(1);
+void PackContents::add_own(const Buffer& piece) {
+  if (piece.empty()) return;
+  pieces.push_back(piece);
+  checksums.push_back({static_cast<uint32_t>(piece.size()), checksum(piece.span())});
+}
+
+void PackContents::add_blocks(const Buffer& envelope, std::span<const Record> records) {
+  add_own(envelopes.emplace_back(envelope));
   for (const Record& record : records) {
-    invariant(total_size(record.body) == record.header.body_size(), "a record's body matches its header");
-    index.headers.push_back(record.header);
     pieces.insert(pieces.end(), record.body.begin(), record.body.end());
+    checksums.insert(checksums.end(), record.header.chunks.begin(), record.header.chunks.end());
   }
-  if (has_a_part(index.headers)) return encode_spread_pack(records, std::move(index.headers));
-  pieces.front() = wrap(FileKind::kPackIndex, index);
-  return pieces;
+}
+
+void PackContents::add_parts(std::span<const Record> records) {
+  invariant(pieces.empty(), "a pack of parts has one section");
+  std::map<uint32_t, PartTable> tables;
+  for (uint32_t i = 0; i < records.size(); ++i) {
+    if (!records[i].header.part) continue;
+    if (Result<PartTable> table = decode_part_table(records[i])) tables.emplace(i, std::move(*table));
+  }
+  // The sum of one part would only repeat its table.
+  const Buffer summed =
+      tables.size() == records.size() && records.size() > 1 ? sum_to_store(tables) : Buffer();
+  const SpreadIndex index{headers_of(records), groups_by_field(records, tables),
+                          static_cast<uint32_t>(summed.size())};
+  std::vector<PackContents> grouped(std::ranges::max(index.groups) + 1);
+  auto next = index.groups.begin();
+  for (const Record& record : records) {
+    PieceCutter body(record.body);
+    for (const StoredChunk& chunk : record.header.chunks) {
+      PackContents& group = grouped[*next++];
+      body.take(chunk.size, group.pieces);
+      group.checksums.push_back(chunk);
+    }
+  }
+  add_own(envelopes.emplace_back(wrap(FileKind::kPackIndex, index)));
+  add_own(summed);
+  for (PackContents& group : grouped) {
+    std::ranges::move(group.pieces, std::back_inserter(pieces));
+    checksums.insert(checksums.end(), group.checksums.begin(), group.checksums.end());
+  }
+}
+
+void PackContents::add_section(std::span<const Record> records) {
+  add_blocks(wrap(FileKind::kPackIndex, SectionIndex{.headers = headers_of(records), .has_next = true}),
+             records);
+  add_own(Buffer(std::string(padding_after(total_size(pieces)), '\0')));
+}
+
+void PackContents::add_last_section(std::span<const Record> records) {
+  if (std::ranges::any_of(records, [](const Record& record) { return record.header.part.has_value(); }))
+    return add_parts(records);
+  add_blocks(wrap(FileKind::kPackIndex, PackIndex{headers_of(records)}), records);
+}
+
+Buffers encode_pack(std::span<const Record> records) {
+  PackContents pack;
+  pack.add_last_section(records);
+  return std::move(pack.pieces);
+}
+
+Result<std::vector<PackEntry>> walk_pack_index(const std::function<Result<ByteSpan>(uint64_t)>& envelope_at) {
+  std::vector<PackEntry> entries;
+  for (uint64_t offset = 0;; offset += padding_after(offset)) {
+    const Result<ByteSpan> bytes = envelope_at(offset);
+    if (!bytes) return fail(bytes.error());
+    auto index = unwrap<SectionIndex>(FileKind::kPackIndex, *bytes);
+    if (!index) return fail(index.error());
+    const bool is_only_section = offset == 0 && !index->has_next;
+    const uint64_t start = offset += *envelope_size(FileKind::kPackIndex, *bytes);
+    bool is_spread = !index->groups.empty();
+    entries.reserve(entries.size() + index->headers.size());
+    for (RecordHeader& header : index->headers) {
+      if (auto checked = check_header(header); !checked) return fail(checked.error());
+      is_spread = is_spread || header.part;
+      entries.push_back({std::move(header), offset});
+      offset += entries.back().header.body_size();
+    }
+    if (is_spread && !is_only_section) return fail(Code::kCorrupt, "a pack of parts has several sections");
+    if (is_spread) return place_spread_chunks(*index, start, entries).map([&] { return std::move(entries); });
+    if (!index->has_next) return entries;
+  }
 }
 
 Result<std::vector<PackEntry>> decode_pack_index(ByteSpan bytes) {
-  auto index = unwrap<SpreadIndex>(FileKind::kPackIndex, bytes);
-  if (!index) return fail(index.error());
-  const bool is_spread = !index->groups.empty() || has_a_part(index->headers);
-  std::vector<PackEntry> entries;
-  entries.reserve(index->headers.size());
-  const uint64_t start = *envelope_size(FileKind::kPackIndex, bytes);
-  uint64_t offset = start;
-  for (RecordHeader& header : index->headers) {
-    if (auto checked = check_header(header); !checked) return fail(checked.error());
-    entries.push_back({std::move(header), offset});
-    offset += entries.back().header.body_size();
-  }
-  if (!is_spread) return entries;
-  return place_spread_chunks(*index, start, entries).map([&] { return std::move(entries); });
+  return walk_pack_index([&](uint64_t offset) { return bytes.subspan(std::min(offset, bytes.size())); });
+}
+
+Result<std::vector<PackEntry>> decode_pack_envelopes(ByteSpan bytes) {
+  return walk_pack_index([&](uint64_t /*offset*/) {
+    const size_t size = envelope_size(FileKind::kPackIndex, bytes).value_or(0);
+    return std::exchange(bytes, bytes.subspan(std::min(size, bytes.size())));
+  });
 }
 
 }  // namespace tp

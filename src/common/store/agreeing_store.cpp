@@ -214,6 +214,10 @@ class AgreeingStore final : public Store {
   Result<> put(const std::string& key, const Buffers& contents) override {
     return store_->put(key, contents);
   }
+  Result<> send_ahead(const std::string& key, const Buffers& start,
+                      std::unique_ptr<Upload>& upload) override {
+    return store_->send_ahead(key, start, upload);
+  }
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
     return store_->read(key, offset, size);
   }

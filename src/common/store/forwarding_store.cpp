@@ -11,6 +11,11 @@ Result<> ForwardingStore::put_leaving(const std::string& key, const Buffers& con
   return target().and_then([&](Store* store) { return store->put_leaving(key, contents, free_bytes); });
 }
 
+Result<> ForwardingStore::send_ahead(const std::string& key, const Buffers& start,
+                                     std::unique_ptr<Upload>& upload) {
+  return target().and_then([&](Store* store) { return store->send_ahead(key, start, upload); });
+}
+
 std::optional<StoreSpace> ForwardingStore::space() {
   return target().map(&Store::space).value_or(std::nullopt);
 }

@@ -9,6 +9,7 @@ class ForwardingStore : public Store {
  public:
   Result<> put(const std::string& key, const Buffers& contents) override;
   Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override;
+  Result<> send_ahead(const std::string& key, const Buffers& start, std::unique_ptr<Upload>& upload) final;
   std::optional<StoreSpace> space() final;
   Result<bool> create(const std::string& key, const Buffers& contents) override;
   Result<bool> create_agreed(const std::string& key, const Buffers& contents) override;

@@ -19,7 +19,6 @@
 namespace tp {
 namespace {
 
-constexpr size_t kMinDirectBytes = size_t{2} << 20;
 constexpr size_t kDirectAlignment = 4096;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 // A busy disk serves its writers a request each in turn. With smaller ones than a journal's, packs would fall
@@ -47,7 +46,7 @@ SystemResult<> write_all(const Descriptor& file, std::span<iovec> rest) {
   return {};
 }
 
-SystemResult<> write_buffered(const Descriptor& file, const Buffers& contents) {
+SystemResult<> write_buffered(const Descriptor& file, std::span<const Buffer> contents) {
   std::vector<iovec> pieces;
   pieces.reserve(contents.size());
   for (const Buffer& piece : contents) pieces.push_back({const_cast<std::byte*>(piece.data()), piece.size()});
@@ -65,13 +64,14 @@ bool bypass_page_cache(const Descriptor& file) {
 }
 
 // Copies through an aligned buffer. The last block is padded and then cut.
-SystemResult<> write_direct(const Descriptor& file, const Buffers& contents, const DirectBuffer& stage) {
+SystemResult<> write_direct(const Descriptor& file, const Buffers& contents, uint64_t offset,
+                            const DirectBuffer& stage) {
   size_t staged = 0;
   const auto flush = [&] {
     iovec piece{stage.bytes.data(), std::exchange(staged, 0)};
     return write_all(file, {&piece, 1});
   };
-  for (const Buffer& piece : contents) {
+  for (const Buffer& piece : pieces_from(contents, offset)) {
     for (ByteSpan rest = piece.span(); !rest.empty();) {
       const size_t size = std::min(rest.size(), kStageBytes - staged);
       std::memcpy(&stage.bytes[staged], rest.data(), size);
@@ -89,27 +89,18 @@ SystemResult<> write_direct(const Descriptor& file, const Buffers& contents, con
 }
 
 // Past the cache where the file system allows it, so that the device or the file server is asked.
-SystemResult<> read_back(const Descriptor& file, const Buffers& contents, const DirectBuffer& stage) {
-  const auto differs = tl::unexpected(std::make_error_code(std::errc::bad_message));
+SystemResult<> read_back(const Descriptor& file, const Buffers& contents, uint64_t offset,
+                         const DirectBuffer& stage) {
   ::fcntl(file.number(), F_SETFL, O_DIRECT);
-  off_t offset = 0;
-  ByteSpan unchecked;
-  for (const Buffer& piece : contents) {
-    for (ByteSpan rest = piece.span(); !rest.empty();) {
-      if (unchecked.empty()) {
-        const ssize_t got =
-            TEMP_FAILURE_RETRY(::pread(file.number(), stage.bytes.data(), stage.bytes.size(), offset));
-        if (got <= 0) return got < 0 ? last_error() : differs;
-        offset += got;
-        unchecked = stage.bytes.first(static_cast<size_t>(got));
-      }
-      const size_t size = std::min(rest.size(), unchecked.size());
-      if (std::memcmp(rest.data(), unchecked.data(), size) != 0) return differs;
-      rest = rest.subspan(size);
-      unchecked = unchecked.subspan(size);
-    }
+  for (ContentsCheck::Copy copy(contents, offset); !copy.is_complete();) {
+    const ssize_t got = TEMP_FAILURE_RETRY(
+        ::pread(file.number(), stage.bytes.data(), stage.bytes.size(), static_cast<off_t>(offset)));
+    if (got < 0) return last_error();
+    if (got == 0 || !copy.add(stage.bytes.first(static_cast<size_t>(got))))
+      return tl::unexpected(std::make_error_code(std::errc::bad_message));
+    offset += static_cast<uint64_t>(got);
   }
-  return unchecked.empty() ? SystemResult<>() : differs;
+  return {};
 }
 
 // There are as many as there have been writes of their size at once, which is far fewer than threads.
@@ -158,16 +149,18 @@ SystemResult<Descriptor> Descriptor::open(int folder, const std::string& path, i
   return Descriptor(static_cast<int>(number));
 }
 
-SystemResult<> write_durably(const Descriptor& file, const Buffers& contents) {
-  const bool direct = total_size(contents) >= kMinDirectBytes && bypass_page_cache(file);
-  Stages& stages = stages_for(total_size(contents));
+SystemResult<> write_durably(const Descriptor& file, const Buffers& contents, uint64_t offset) {
+  if (offset > 0 && ::fcntl(file.number(), F_SETFL, 0) != 0)
+    return last_error();  // It was read back directly.
+  const uint64_t size = total_size(contents) - offset;
+  const bool direct = size >= kMinDirectBytes && bypass_page_cache(file);
+  Stages& stages = stages_for(size);
   std::unique_ptr<DirectBuffer> stage = stages.take();
-  SystemResult<> written = direct ? write_direct(file, contents, *stage) : write_buffered(file, contents);
+  SystemResult<> written = direct ? write_direct(file, contents, offset, *stage)
+                                  : write_buffered(file, pieces_from(contents, offset));
   if (written) written = outcome_of(::fdatasync(file.number()));
   if (written) written = check_is_wanted();
-  if (written) written = read_back(file, contents, *stage);
-  if (written && !ContentsCheck::passes(contents))
-    written = tl::unexpected(make_error_code(std::errc::bad_message));
+  if (written) written = read_back(file, contents, offset, *stage);
   stages.give_back(std::move(stage));
   return written;
 }

@@ -44,8 +44,12 @@ class Descriptor {
   int number_;
 };
 
-// Fills a new, empty file, syncs it and reads it back. EBADMSG if it then differs.
-SystemResult<> write_durably(const Descriptor& file, const Buffers& contents);
+// Smaller writes go through the page cache.
+constexpr size_t kMinDirectBytes = size_t{2} << 20;
+
+// Gives a file that has the first `offset` bytes of `contents` the rest, syncs it and reads the rest back.
+// EBADMSG if that then differs. The offset is at the start of a piece, and of a page.
+SystemResult<> write_durably(const Descriptor& file, const Buffers& contents, uint64_t offset = 0);
 // Fewer than `size` bytes only at the end of the file.
 SystemResult<Buffer> read_range(const Descriptor& file, uint64_t offset, uint64_t size);
 

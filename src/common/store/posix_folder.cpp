@@ -73,6 +73,13 @@ SystemResult<> write_temporary(const Descriptor& folder, const std::string& name
   return write_durably(*file, contents).and_then([&] { return check_room(folder, 0, leaves_free); });
 }
 
+SystemResult<> complete_temporary(const Descriptor& folder, const BegunFile& begun, const Buffers& contents,
+                                  uint64_t leaves_free) {
+  return check_room(folder, total_size(contents) - begun.size, leaves_free)
+      .and_then([&] { return write_durably(begun.file, contents, begun.size); })
+      .and_then([&] { return check_room(folder, 0, leaves_free); });
+}
+
 bool note_unsynced(int folder, const std::string& name) {
   ::mkdirat(folder, kUnsynced, ACCESSPERMS);
   return Descriptor::open(folder, fmt::format("{}/{}", kUnsynced, name), O_WRONLY | O_CREAT).has_value();
@@ -232,14 +239,19 @@ void widen_mode(const Descriptor& file, mode_t least) {
 }
 
 SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
-                              IfPresent if_present, uint64_t leaves_free, mode_t least_mode) {
+                              IfPresent if_present, uint64_t leaves_free, mode_t least_mode,
+                              const BegunFile* begun) {
   const int at = folder.number();
   // Linux reports a failed write once to each descriptor, so another thread's sync must not take this one's.
   const auto own = open_folder(folder, "");
   if (!own) return tl::unexpected(own.error());
   const bool is_pack = if_present == IfPresent::kReplace && is_of_a_pack(name);
-  const std::string temporary = (is_pack ? kTemporaryPack : kTemporary) + random_name();
-  const auto named = write_temporary(folder, temporary, contents, leaves_free, least_mode).and_then([&] {
+  const std::string temporary =
+      begun != nullptr ? begun->name : (is_pack ? kTemporaryPack : kTemporary) + random_name();
+  const auto written = begun != nullptr
+                           ? complete_temporary(folder, *begun, contents, leaves_free)
+                           : write_temporary(folder, temporary, contents, leaves_free, least_mode);
+  const auto named = written.and_then([&] {
     if (if_present == IfPresent::kKeep) return link_exclusively(at, temporary, name);
     if (is_pack) return link_in_place(at, temporary, name);
     return outcome_of(::renameat(at, temporary.c_str(), at, name.c_str())).map([] { return true; });

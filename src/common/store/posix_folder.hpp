@@ -51,9 +51,18 @@ enum class IfPresent : uint8_t { kReplace, kKeep };
 // Adds those bits of a mode that the umask took away, as far as the file system has modes.
 void widen_mode(const Descriptor& file, mode_t least);
 
+// A file under a temporary name, whose first bytes are synced and have been read back.
+struct BegunFile {
+  std::string name;
+  Descriptor file;
+  uint64_t size = 0;
+};
+
 // False if a file was there and is kept. A file gets its name only once its bytes are synced, so syncing a
-// folder makes all that it shows durable. `leaves_free` is as in Store::put_leaving().
+// folder makes all that it shows durable. `leaves_free` is as in Store::put_leaving(). It goes on
+// from `begun`, which must be in this folder, and then sees to that name.
 SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
-                              IfPresent if_present, uint64_t leaves_free = 0, mode_t least_mode = 0);
+                              IfPresent if_present, uint64_t leaves_free = 0, mode_t least_mode = 0,
+                              const BegunFile* begun = nullptr);
 
 }  // namespace tp

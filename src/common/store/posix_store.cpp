@@ -9,6 +9,7 @@
 #include "common/store/keys.hpp"
 #include "common/store/posix_access.hpp"
 #include "common/store/store_root.hpp"
+#include "common/store/upload.hpp"
 
 namespace tp {
 namespace {
@@ -112,6 +113,57 @@ class Sightings {
   uint64_t count_ = 0;
 };
 
+class FolderUpload final : public Upload {
+ public:
+  FolderUpload(const std::string& key, Descriptor root, Descriptor folder, BegunFile begun)
+      : Upload(key),
+        folder_key_(folder_of(key)),
+        root_(std::move(root)),
+        folder_(std::move(folder)),
+        begun_(std::move(begun)) {}
+
+  static SystemResult<std::unique_ptr<Upload>> begin(const Descriptor& root, const Descriptor& folder,
+                                                     const std::string& key) {
+    auto own_root = open_folder(root, "");
+    auto own_folder = open_folder(folder, "");
+    if (!own_root || !own_folder) return tl::unexpected((own_root ? own_folder : own_root).error());
+    std::string name = std::string(kUploadPrefix) + random_name();
+    auto file = Descriptor::open(folder.number(), name, O_RDWR | O_CREAT | O_EXCL);
+    if (!file) return tl::unexpected(file.error());
+    widen_mode(*file, least_mode_of(key));
+    return std::make_unique<FolderUpload>(key, std::move(*own_root), std::move(*own_folder),
+                                          BegunFile{std::move(name), std::move(*file)});
+  }
+
+  SystemResult<> send(const Buffers& start) {
+    return write_durably(begun_.file, start, begun_.size).map([&] {
+      note_sent(start);
+      begun_.size = size();
+    });
+  }
+
+  // Null if the file has been cleared away, or is in another folder.
+  const BegunFile* hand_over(const Descriptor& folder) {
+    const auto there = identity_of(folder, begun_.name);
+    is_handed_over_ = there && there == identity_of(begun_.file, "");
+    return is_handed_over_ ? &begun_ : nullptr;
+  }
+
+  [[nodiscard]] uint64_t least_growth() const override { return kMinDirectBytes; }
+
+  void discard() override {
+    if (!is_handed_over_ && ::unlinkat(folder_.number(), begun_.name.c_str(), 0) == 0)
+      remove_empty_folders(root_, folder_key_);
+  }
+
+ private:
+  std::string folder_key_;
+  Descriptor root_;
+  Descriptor folder_;
+  BegunFile begun_;
+  bool is_handed_over_ = false;  // Its temporary name may then have to stay: see has_its_writers_word().
+};
+
 class PosixStore final : public Store {
  public:
   PosixStore(fs::path root, StoreAge age) : root_(std::move(root), age) {}
@@ -122,6 +174,22 @@ class PosixStore final : public Store {
 
   Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override {
     return write(key, contents, IfPresent::kReplace, free_bytes).map([](bool) {});
+  }
+
+  Result<> send_ahead(const std::string& key, const Buffers& start,
+                      std::unique_ptr<Upload>& upload) override {
+    const auto begin = [&](const Descriptor& root, const Descriptor& folder) {
+      return FolderUpload::begin(root, folder, key).map([&](std::unique_ptr<Upload> begun) {
+        upload = std::move(begun);
+      });
+    };
+    if (Result<> begun = upload ? Result<>() : write_in_folder<void>(key, begin); !begun) return begun;
+    auto* own = dynamic_cast<FolderUpload*>(upload.get());
+    if (own == nullptr || !own->is_start_of(key, start))
+      return fail(Code::kInvalid, "the upload is not of {}", key);
+    if (const SystemResult<> written = own->send(start); !written)
+      return failure("write", key, written.error());
+    return {};
   }
 
   std::optional<StoreSpace> space() override { return root_.open().map(space_of).value_or(std::nullopt); }
@@ -250,19 +318,24 @@ class PosixStore final : public Store {
     }
   }
 
-  Result<bool> write(const std::string& key, const Buffers& contents, IfPresent if_present,
-                     uint64_t leaves_free = 0) {
+  template <class T, class Write>
+  Result<T> write_in_folder(const std::string& key, const Write& write) {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
     const Result<Descriptor> root = root_.open_to_write();
     if (!root) return fail(root.error());
     const std::string folder = folder_of(key);
-    const std::string name = fs::path(key).filename();
     const AsStoreOwner as_owner(*root, folder);
-    const auto written = in_durable_folder(*root, folder, [&](const Descriptor& opened) {
-      return write_file(opened, name, contents, if_present, leaves_free, least_mode_of(key));
+    return in_durable_folder(*root, folder, [&](const Descriptor& opened) { return write(*root, opened); })
+        .map_error([&](std::error_code error) { return failure("write", key, error).value(); });
+  }
+
+  Result<bool> write(const std::string& key, const Buffers& contents, IfPresent if_present,
+                     uint64_t leaves_free = 0) {
+    return write_in_folder<bool>(key, [&](const Descriptor& /*root*/, const Descriptor& folder) {
+      auto* upload = Upload::take_offered<FolderUpload>(key, contents);
+      return write_file(folder, fs::path(key).filename(), contents, if_present, leaves_free,
+                        least_mode_of(key), upload == nullptr ? nullptr : upload->hand_over(folder));
     });
-    if (!written) return failure("write", key, written.error());
-    return *written;
   }
 
   StoreRoot root_;

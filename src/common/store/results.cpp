@@ -83,13 +83,15 @@ bool has_all_files(const Manifest& manifest, std::span<const StoreEntry> files) 
 }
 
 Result<std::vector<PackEntry>> read_pack_index(Store& store, const std::string& key, uint64_t guess_bytes) {
-  auto bytes = store.read(key, 0, guess_bytes);
-  if (!bytes) return fail(bytes.error());
-  const size_t size = envelope_size(FileKind::kPackIndex, bytes->span()).value_or(0);
-  if (size > bytes->size()) bytes = store.read(key, 0, size);
-  if (!bytes) return fail(bytes.error());
-  auto entries = decode_pack_index(bytes->span());
-  if (!entries) return damaged(key, entries.error().message);
+  Result<Buffer> bytes;
+  auto entries = walk_pack_index([&](uint64_t offset) {
+    bytes = store.read(key, offset, guess_bytes);
+    const size_t size = bytes ? envelope_size(FileKind::kPackIndex, bytes->span()).value_or(0) : 0;
+    if (bytes && size > bytes->size()) bytes = store.read(key, offset, size);
+    guess_bytes = std::min(guess_bytes, 4 * size);  // Sections are much alike.
+    return bytes.map(&Buffer::span);
+  });
+  if (bytes && !entries) return damaged(key, entries.error().message);
   return entries;
 }
 

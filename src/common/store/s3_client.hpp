@@ -16,6 +16,10 @@ std::string error_code_of(const S3Response& response);
 // Only the server's own word counts: a missing bucket and a proxy's error page are 404 too.
 bool is_no_such_key(const S3Response& response);
 bool is_removed(const S3Response& response);
+// A status alone confirms nothing: an error can follow a 200, and a front end can answer 200 by itself.
+inline bool is_stored(const S3Response& response) {
+  return response.status == 200 && !response.etag.empty() && error_code_of(response).empty();
+}
 
 // Thread-safe. Every request must be safe to repeat.
 class S3Client {

@@ -3,11 +3,13 @@
 #include <atomic>
 #include <optional>
 
+#include "common/store/abandonment.hpp"
 #include "common/store/contents_check.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/s3_checksums.hpp"
 #include "common/store/s3_client.hpp"
 #include "common/store/s3_listing.hpp"
+#include "common/store/s3_upload.hpp"
 #include "common/store/s3_witness.hpp"
 #include "common/store/store_root.hpp"
 
@@ -15,11 +17,6 @@ namespace tp {
 namespace {
 
 constexpr size_t kLeastCrcBytes = size_t{64} << 10;  // Under it, MD5 costs less than the request does.
-
-// A status alone confirms nothing: an error can follow a 200, and a front end can answer 200 by itself.
-bool is_stored(const S3Response& response) {
-  return response.status == 200 && !response.etag.empty() && error_code_of(response).empty();
-}
 
 bool refuses_a_header(const S3Response& response) {
   return response.status == 501 || (response.status == 400 && error_code_of(response).starts_with("Invalid"));
@@ -55,10 +52,23 @@ Buffer part_of(const Buffer& bytes, uint64_t offset, uint64_t size) {
 
 class S3Store final : public Store {
  public:
-  explicit S3Store(S3Location location) : client_(std::move(location)) {}
+  explicit S3Store(S3Location location) : shared_client_(std::make_shared<S3Client>(std::move(location))) {}
 
   Result<> put(const std::string& key, const Buffers& contents) override {
     return write("write", key, contents, &S3Store::put_checked).map([](bool) {});
+  }
+
+  Result<> send_ahead(const std::string& key, const Buffers& start,
+                      std::unique_ptr<Upload>& upload) override {
+    if (auto valid = check_key(key); !valid) return valid;
+    if (crc_ == Crc::kUnsupported) return Store::send_ahead(key, start, upload);
+    if (total_size(start) < (upload ? upload->size() : 0) + kLeastUploadBytes)
+      return fail(Code::kInvalid, "a part of {} would be too small", url_of(key));
+    if (!upload) upload = std::make_unique<S3Upload>(shared_client_, key);
+    auto* own = dynamic_cast<S3Upload*>(upload.get());
+    if (own == nullptr || !own->goes_to(client_) || !own->is_start_of(key, start))
+      return fail(Code::kInvalid, "the upload is not of {}", url_of(key));
+    return own->send(start).map_error([&](const Error& why) { return failure("write", key, why).value(); });
   }
 
   Result<bool> create(const std::string& key, const Buffers& contents) override {
@@ -153,6 +163,12 @@ class S3Store final : public Store {
 
   // A server that has verified a CRC repeats it in its answer. Until one has, MD5 goes with it.
   Result<S3Response> put_checked(const std::string& key, const Buffers& contents) {
+    if (auto* upload = Upload::take_offered<S3Upload>(key, contents);
+        upload != nullptr && upload->goes_to(client_)) {
+      const Result<std::string> etag = upload->complete(contents);
+      if (etag) return S3Response{.status = 200, .etag = *etag};
+      if (Abandonment::has_come()) return failure("write", key, etag.error());
+    }
     if (const Crc known = crc_; known != Crc::kUnsupported && total_size(contents) >= kLeastCrcBytes) {
       const std::string crc = crc32_text(contents);
       const S3Request request{
@@ -195,7 +211,8 @@ class S3Store final : public Store {
     return fail(cause.code, "cannot {} {}: {}", action, url_of(key), cause.message);
   }
 
-  S3Client client_;
+  std::shared_ptr<S3Client> shared_client_;  // With uploads.
+  S3Client& client_ = *shared_client_;
   std::atomic<Crc> crc_ = Crc::kUntried;
   Witness witness_{client_};  // Its threads may write, so it goes first.
 };

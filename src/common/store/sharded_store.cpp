@@ -60,6 +60,11 @@ class ShardedStore final : public Store {
     return write(key, [&](Store& store) { return store.put_leaving(key, contents, free_bytes); });
   }
 
+  Result<> send_ahead(const std::string& key, const Buffers& start,
+                      std::unique_ptr<Upload>& upload) override {
+    return write(key, [&](Store& store) { return store.send_ahead(key, start, upload); });
+  }
+
   // The mean of the shards that take files and tell, since writers choose those with room.
   std::optional<StoreSpace> space() override {
     const View view = set_->view();

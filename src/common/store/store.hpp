@@ -11,6 +11,7 @@ namespace tp {
 
 class Shards;
 class StoreRoot;
+class Upload;
 struct RunId;
 
 struct StoreEntry {
@@ -46,6 +47,12 @@ class Store {
   // less. That holds among racing writers too. A store that cannot tell its space just writes.
   virtual Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t /*free_bytes*/) {
     return put(key, contents);
+  }
+  // Sends what `start`, the first bytes of a pack, has beyond `upload`, which is null at first. See
+  // upload.hpp. `start` is whole pages of 4 KiB. After an error the upload can only be discarded.
+  virtual Result<> send_ahead(const std::string& /*key*/, const Buffers& /*start*/,
+                              std::unique_ptr<Upload>& /*upload*/) {
+    return fail(Code::kInvalid, "the store takes only whole files");
   }
   // Nothing if the medium does not tell.
   virtual std::optional<StoreSpace> space() { return std::nullopt; }

@@ -7,6 +7,7 @@
 #include "common/store/results.hpp"
 #include "common/store/run_files.hpp"
 #include "common/store/step_listing.hpp"
+#include "common/store/upload.hpp"
 
 namespace tp {
 namespace {
@@ -15,9 +16,10 @@ constexpr size_t kStepsWorthATally = 64;
 
 std::string tally_key(const RunId& run) { return layout::run_folder(run) + "/tally"; }
 
+// The records of an upload still count as waiting on their helper.
 uint64_t bytes_listed(const std::vector<StoreEntry>& entries) {
   uint64_t bytes = 0;
-  for (const StoreEntry& entry : entries) bytes += entry.size;
+  for (const StoreEntry& entry : entries) bytes += entry.name.starts_with(kUploadPrefix) ? 0 : entry.size;
   return bytes;
 }
 

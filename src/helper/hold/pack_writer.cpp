@@ -2,11 +2,9 @@
 
 #include "common/format/layout.hpp"
 #include "common/store/abandonment.hpp"
-#include "common/store/contents_check.hpp"
 #include "common/store/results.hpp"
 #include "common/store/run_folder.hpp"
 #include "helper/hold/step_files.hpp"
-#include "helper/hold/written_packs.hpp"
 
 namespace tp {
 namespace {
@@ -36,23 +34,12 @@ struct Put {
 
 Result<PackWord> put_pack(Store& store, const OrderRef& order, const Put& put) {
   const StepName& step = order->step;
-  const Buffers pack = encode_pack(order->records);
-  const uint64_t index = checksum(pack.front().span());
-  Result<> intact;
-  const auto is_intact = [&] {
-    if (checksum(pack.front().span()) != index) intact = fail(Code::kCorrupt, "a pack's index has changed");
-    for (size_t i = 0; intact && i < order->records.size(); ++i)
-      intact = check_body(order->records[i].header, order->records[i].body);
-    return intact.has_value();
-  };
-  if (!is_intact()) return fail(intact.error());
-  const ContentsCheck again(pack, is_intact);
   const Abandonment abandonment(*put.given_up, put.has_another_way);
-  const Result<> written =
-      put.way == Way::kShardAlone
-          ? store.put_leaving(layout::step_file(step.run, step.step, put.name), pack, put.leaves_free)
-          : put_step_file_leaving(store, step, put.name, pack, put.leaves_free);
-  return (intact ? written : intact).map([&] { return word_for(put.name, pack); });
+  return put_pack_file(order->start, order->records, put.name, [&](const Buffers& pack) {
+    return put.way == Way::kShardAlone
+               ? store.put_leaving(layout::step_file(step.run, step.step, put.name), pack, put.leaves_free)
+               : put_step_file_leaving(store, step, put.name, pack, put.leaves_free);
+  });
 }
 
 // A shard that was forgotten while it was away has no seal, and may answer again. Once the store has read
@@ -74,6 +61,7 @@ struct PackWriter::Race {
     ShardId shard = 0;
     Put put;
     Instant began;
+    uint64_t bytes = 0;  // That it has to send.
     bool is_late = false;
     bool is_open = true;
   };
@@ -86,15 +74,19 @@ struct PackWriter::Race {
   Inbox<Answer<PackWord>> ends;
   std::vector<Attempt> attempts;
   std::set<ShardId> tried;
+  std::optional<PackPlace> begun_at;  // Where the pack's start has gone, until an attempt takes that place.
 };
 
 Task<Result<PackWord>> PackWriter::write(Order order) {
   const StepName step = order.step;
-  uint64_t bytes = 0;
+  std::optional<PackPlace> begun_at;
+  if (order.start.way) begun_at = order.start.way->place;
+  uint64_t bytes = total_size(order.start.contents.pieces);
   for (const Record& record : order.records) bytes += record.header.body_size();
   const OrderRef shared = std::make_shared<const Order>(std::move(order));
   const auto new_race = [&](Way way) {
-    return std::make_shared<Race>(Race{shared, bytes, way, Inbox<Answer<PackWord>>(node_.loop)});
+    return std::make_shared<Race>(
+        Race{shared, bytes, way, Inbox<Answer<PackWord>>(node_.loop), {}, {}, std::exchange(begun_at, {})});
   };
   const std::shared_ptr<void> writing = late_files_.note_write(step);
   if (shards_.routes().is_sharded()) {
@@ -126,7 +118,23 @@ std::optional<ShardId> PackWriter::next_shard(const Race& race) {
   if (!routes.is_sharded()) return race.attempts.size() < 2 ? std::optional<ShardId>(0) : std::nullopt;
   shards_.probe();
   if (race.open() == kMostAtOnce) return std::nullopt;
+  if (race.begun_at && !routes.is_silent(race.begun_at->shard, node_.loop.now())) return race.begun_at->shard;
   return routes.choose(race.bytes, race.tried, node_.loop.now(), node_.loop.random());
+}
+
+PackPlace PackWriter::new_place(ShardId shard) {
+  const std::string name =
+      fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, layout::kPackSuffix);
+  return {shards_.routes().is_sharded() ? name_on_shard(name, shard) : name, shard};
+}
+
+std::optional<PackPlace> PackWriter::reserve_place(uint64_t bytes) {
+  ShardRoutes& routes = shards_.routes();
+  const std::optional<ShardId> shard =
+      routes.is_sharded() ? routes.choose(bytes, {}, node_.loop.now(), node_.loop.random()) : 0;
+  if (!shard) return std::nullopt;
+  routes.note_chosen(*shard, bytes);
+  return new_place(*shard);
 }
 
 Task<Result<PackWord>> PackWriter::race(RaceRef race) {
@@ -185,18 +193,19 @@ Task<Result<PackWord>> PackWriter::race(RaceRef race) {
 
 void PackWriter::start(const RaceRef& race, ShardId shard) {
   ShardRoutes& routes = shards_.routes();
-  Put put{fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, layout::kPackSuffix),
-          race->way, race->order->leaves_free};
-  if (routes.is_sharded()) put.name = name_on_shard(put.name, shard);
+  const std::optional<PackPlace> begun_at = std::exchange(race->begun_at, {});
+  const bool goes_on = begun_at && begun_at->shard == shard;
+  const uint64_t bytes = race->bytes - (goes_on ? race->order->start.sent_bytes : 0);
+  Put put{(goes_on ? *begun_at : new_place(shard)).name, race->way, race->order->leaves_free};
   if (race->way == Way::kShardAlone && routes.has_catalog(shard))
     put.leaves_free = std::max(put.leaves_free, kRoomOfTheCatalog);
   if (!race->attempts.empty()) node_.count("pack_hedged");
-  race->attempts.push_back({shard, std::move(put), node_.loop.now()});
+  race->attempts.push_back({shard, std::move(put), node_.loop.now(), bytes});
   race->tried.insert(shard);
   race->attempts.back().put.has_another_way =
       routes.is_sharded() && routes.choose(race->bytes, race->tried, node_.loop.now(), 0).has_value();
-  routes.note_chosen(shard, race->bytes);
-  routes.note_begun(shard, race->bytes);
+  routes.note_chosen(shard, bytes);
+  routes.note_begun(shard, bytes);
   scope_.spawn(attempt(race, race->attempts.size() - 1));
 }
 
@@ -215,7 +224,7 @@ Task<> PackWriter::attempt(RaceRef race, size_t index) {
                   : is_blameless         ? End::kNeedless
                   : why == Why::kTooSlow ? End::kOvertaken
                                          : End::kFailed;
-  shards_.routes().note_ended(own.shard, race->bytes, now - own.began, end, now);
+  shards_.routes().note_ended(own.shard, own.bytes, now - own.began, end, now);
   const bool may_have_landed = !word && word.error().code != Code::kNoSpace;
   if (shards_.routes().is_sharded()) {
     // A loser's shard may be too slow for the assembler's tidying too.

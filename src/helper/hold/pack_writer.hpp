@@ -4,6 +4,7 @@
 #pragma once
 
 #include "helper/hold/late_files.hpp"
+#include "helper/hold/pack_file.hpp"
 #include "helper/hold/shard_watch.hpp"
 
 namespace tp {
@@ -18,9 +19,12 @@ class PackWriter {
     std::vector<Record> records;
     uint64_t leaves_free = 0;    // As in Store::put_leaving().
     bool room_is_short = false;  // Then two writes could both fail where one fits.
+    PackStart start;             // What comes before those records.
   };
   // kCorrupt, with nothing written, if a record no longer has the checksums that it was staged with.
   Task<Result<PackWord>> write(Order order);
+  // For a pack that is to begin with so many bytes ahead of its order. Nothing if no shard takes it.
+  std::optional<PackPlace> reserve_place(uint64_t bytes);
 
  private:
   struct Race;
@@ -28,6 +32,7 @@ class PackWriter {
 
   Task<Result<PackWord>> race(RaceRef race);
   [[nodiscard]] std::optional<ShardId> next_shard(const Race& race);
+  PackPlace new_place(ShardId shard);
   void start(const RaceRef& race, ShardId shard);
   Task<> look_after(StepName step, ShardId shard);
   Task<> attempt(RaceRef race, size_t index);

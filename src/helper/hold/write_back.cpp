@@ -77,6 +77,21 @@ void WriteBack::take(const StepName& step, std::span<const HeldRef> records, Dur
   pending.due = std::min(pending.due, due);
   requeue(step, pending);
   if (!is_measuring_ && intake_is_pressed()) scope_.spawn(measure_cost());
+  head_starts_.note_queued(step, pending.bytes);
+}
+
+const std::deque<HeldRef>* WriteBack::queue_for_a_head_start(const StepName& step) const {
+  const auto pending = pending_.find(step);
+  const bool is_calm =
+      !store_error_ && !room_.is_wary() && !room_.has_lately_lacked_room() && !node_.draining();
+  return is_calm && pending != pending_.end() ? &pending->second.queue : nullptr;
+}
+
+Task<std::optional<PackPlace>> WriteBack::place_for_a_head_start(StepName step, uint64_t bytes) {
+  const Result<> known = co_await shards_.learn_table();
+  if (!known) co_return std::nullopt;
+  const Result<bool> has_room = co_await room_.make_for(step, bytes, false);
+  co_return has_room == true ? writer_.reserve_place(bytes) : std::nullopt;
 }
 
 Task<> WriteBack::measure_cost() {
@@ -84,11 +99,12 @@ Task<> WriteBack::measure_cost() {
   while (intake_is_pressed()) {
     const Instant began = node_.loop.now();
     const uint64_t received = intake_().received_bytes;
-    const uint64_t ended = puts_ended_;
+    const uint64_t ended = puts_ended_ + head_starts_.sends_ended();
     co_await sleep(node_.loop, WriteCost::kSampleTime);
     if (!intake_is_pressed()) break;
     const auto bytes = static_cast<double>(intake_().received_bytes - received);
-    cost_.note(bytes / to_seconds(node_.loop.now() - began), puts_ > 0 || puts_ended_ != ended);
+    cost_.note(bytes / to_seconds(node_.loop.now() - began),
+               puts_ > 0 || head_starts_.is_sending() || puts_ended_ + head_starts_.sends_ended() != ended);
   }
   is_measuring_ = false;
 }
@@ -387,8 +403,9 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   for (const Record& record : pack.records) bytes += record.header.body_size();
   ++puts_;
   const std::shared_ptr<void> writing = late_files_.note_write(step);
+  PackStart start = head_starts_.take(step, pack);
   PackWriter::Order order{step, std::move(pack.records), room_.leaves_free(step.run),
-                          room_.has_lately_lacked_room()};
+                          room_.has_lately_lacked_room(), std::move(start)};
   Result<PackWord> word = co_await writer_.write(std::move(order));
   Result<> written = word.map([&](const PackWord& own) { packs_.note(step, own); });
   if (const RunRef run = node_.directory.run(step.run); written && (!run || run->closed())) {

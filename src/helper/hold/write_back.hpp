@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "helper/hold/head_starts.hpp"
 #include "helper/hold/holdings.hpp"
 #include "helper/hold/hooks.hpp"
 #include "helper/hold/kept_copies.hpp"
@@ -72,6 +73,8 @@ class WriteBack {
   void enqueue(Pending& pending, const HeldRef& held);
   void requeue(const StepName& step, Pending& pending);
   [[nodiscard]] Duration wait_of(const StepName& step, const Pending& pending) const;
+  [[nodiscard]] const std::deque<HeldRef>* queue_for_a_head_start(const StepName& step) const;
+  Task<std::optional<PackPlace>> place_for_a_head_start(StepName step, uint64_t bytes);
   Task<> measure_cost();
   [[nodiscard]] bool yields() const;
   Task<> run_writer(Takes takes);
@@ -105,6 +108,12 @@ class WriteBack {
   WrittenPacks packs_{node_.loop, [this](const StepName& step) {
                         return holdings_.batches().contains(step) || kept_.has(step);
                       }};
+  HeadStarts head_starts_{
+      node_,
+      holdings_,
+      late_files_,
+      {std::bind_front(&WriteBack::queue_for_a_head_start, this), [this] { return writes_ > 0; },
+       [this] { return yields(); }, std::bind_front(&WriteBack::place_for_a_head_start, this)}};
   std::map<StepName, Pending> pending_;
   PackQueue schedule_;                  // Of those. Call requeue() after each change.
   std::set<StepName> lacking_room_;     // Those of them whose last write found no space.

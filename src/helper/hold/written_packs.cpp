@@ -1,7 +1,5 @@
 #include "helper/hold/written_packs.hpp"
 
-#include "common/format/pack.hpp"
-
 namespace tp {
 namespace {
 
@@ -34,6 +32,12 @@ PackWord word_for(std::string name, const Buffers& pack) {
   const uint64_t end = end_of_sum(pack.front());
   const uint64_t size = end <= pack.front().size() + kMostSumBytes ? end : pack.front().size();
   for (auto piece = pack.begin(); word.index.size() < size; ++piece) word.index += piece->text();
+  return word;
+}
+
+PackWord word_for_blocks(std::string name, const PackContents& pack) {
+  PackWord word{std::move(name), total_size(pack.pieces)};
+  if (total_size(pack.envelopes) <= kMostIndexBytesOfAnAnswer) word.index = join(pack.envelopes).text();
   return word;
 }
 

@@ -3,6 +3,7 @@
 // assembler has to find the pack, and ask the store to confirm it.
 #pragma once
 
+#include "common/format/pack.hpp"
 #include "helper/hold/holdings.hpp"
 #include "helper/hold/messages.hpp"
 
@@ -10,6 +11,8 @@ namespace tp {
 
 // `pack` is what encode_pack() gave.
 PackWord word_for(std::string name, const Buffers& pack);
+// For a pack without parts.
+PackWord word_for_blocks(std::string name, const PackContents& pack);
 
 // What this helper has to tell of steps that are not published yet.
 class WrittenPacks {

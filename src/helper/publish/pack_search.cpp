@@ -13,7 +13,7 @@ enum class Proof : uint8_t { kTold, kToAskFor, kNotNeeded };
 Result<FoundPack> read_pack(Store& store, const StepName& step, const PackWord& pack, Proof proof) {
   const std::string key = layout::step_file(step.run, step.step, pack.name);
   Result<std::vector<PackEntry>> entries =
-      pack.index.empty() ? read_pack_index(store, key) : decode_pack_index(bytes_of(pack.index));
+      pack.index.empty() ? read_pack_index(store, key) : decode_pack_envelopes(bytes_of(pack.index));
   if (!entries && entries.error().code == Code::kCorrupt) return FoundPack{pack.name, {}, true};
   if (!entries) return fail(entries.error());
   std::erase_if(*entries, [&](const PackEntry& entry) { return !entry.fits_in(pack.size); });
