@@ -169,8 +169,10 @@ Task<> show_headway(const HelperEnv& env, const Helper& helper, std::string dir)
 }
 
 Result<> serve(EventLoop& loop, const HelperConfig& config, LateStore& store, const HelperEnv& env,
-               FolderWrites& writes, uint8_t level) {
+               FolderWrites& writes, uint8_t level, const std::string& release) {
+  const SetupWatch setup(loop, env.workers, release, config.dir, config.analysis.plugin_dir);
   Helper helper(config, env);
+  helper.report_setup([&setup] { return setup.setup(); });
   std::optional<Error> wrong_release;
   const LevelKeeper level_keeper(
       helper.node(), level,
@@ -286,7 +288,7 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
     workers->run(
         static_cast<Lane>(lane), [] {}, [] {});
   Result<> served = serve(*loop, config, store, {*loop, **network, *kv, *workers, store, **records, **votes},
-                          writes, level);
+                          writes, level, options.release);
   workers.reset();
   if (alarm(0) > 0) alarm(2);
   return served;

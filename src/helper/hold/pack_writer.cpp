@@ -224,6 +224,11 @@ Task<> PackWriter::attempt(RaceRef race, size_t index) {
                   : is_blameless         ? End::kNeedless
                   : why == Why::kTooSlow ? End::kOvertaken
                                          : End::kFailed;
+  if (shards_.routes().is_sharded() && end == End::kFailed) {
+    shards_.log.note_failed(own.shard, word.error(), now);
+  } else if (shards_.routes().is_sharded() && end != End::kNeedless) {
+    shards_.log.note_written(own.shard, own.is_late, now - own.began, now);
+  }
   shards_.routes().note_ended(own.shard, own.bytes, now - own.began, end, now);
   const bool may_have_landed = !word && word.error().code != Code::kNoSpace;
   if (shards_.routes().is_sharded()) {
