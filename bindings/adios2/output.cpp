@@ -64,7 +64,8 @@ tidepool::Simulation open_own_run(const tidepool::Pool& pool, const Settings& se
                                          .attributes = attributes.data(),
                                          .attribute_count = appends ? 0 : attributes.size(),
                                          .writer = opening.rank,
-                                         .writers = opening.ranks};
+                                         .writers = opening.ranks,
+                                         .keep_if = settings.keep_if ? settings.keep_if->c_str() : nullptr};
   tidepool_sim* sim = nullptr;
   tidepool::check(
       tidepool_engine_open(pool.handle(), &declaration, mix(opening.members, opening.count), &sim));

@@ -126,6 +126,7 @@ Settings::Settings(const std::map<std::string, std::string>& parameters) {
     if (same_word(key, "Pool")) pool = text;
     if (same_word(key, "Name")) name = text;
     if (same_word(key, "Run")) run = text;
+    if (same_word(key, "KeepIf")) keep_if = text;
     if (same_word(key, "Finish")) finishes = truth_in(key, text);
     if (same_word(key, "SkipDeleted")) skips_deleted = truth_in(key, text);
     if (same_word(key, "AppendAfterSteps")) append_after = number_in<int64_t>(key, text, INT32_MIN);

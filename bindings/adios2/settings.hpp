@@ -29,6 +29,7 @@ struct Settings {
   std::string pool;
   std::optional<std::string> name;
   std::optional<std::string> run;
+  std::optional<std::string> keep_if;
   bool finishes = true;
   bool skips_deleted = false;
   int64_t append_after = -1;

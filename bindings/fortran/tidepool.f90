@@ -77,7 +77,7 @@ contains
 
   ! `first_step` and `step_stride` are integers of 32 or 64 bits.
   integer function pool_open(pool, sim, name, fields, run, first_step, step_stride, attributes, expire_after, &
-      keep_last) result(status)
+      keep_last, keep_if) result(status)
     class(tidepool_pool), intent(in) :: pool
     type(tidepool_sim), intent(out) :: sim
     character(*), intent(in) :: name
@@ -86,6 +86,7 @@ contains
     class(*), intent(in), optional :: first_step, step_stride
     type(tidepool_attribute), intent(in), optional, target :: attributes(..)
     integer, intent(in), optional :: expire_after, keep_last  ! Seconds, and steps.
+    character(*), intent(in), optional :: keep_if
 
     status = check_list(fields, storage_size(fields)/8, "fields")
     if (status == TIDEPOOL_OK .and. present(attributes)) status = check_list(attributes, storage_size(attributes)/8, "attributes")
@@ -94,19 +95,20 @@ contains
     rank (1)
       if (.not. present(attributes)) then
         status = open_run(pool, sim, name, fields, run, first_step, step_stride, expire_after=expire_after, &
-          keep_last=keep_last)
+          keep_last=keep_last, keep_if=keep_if)
         return
       end if
       select rank (attributes)
       rank (1)
-        status = open_run(pool, sim, name, fields, run, first_step, step_stride, attributes, expire_after, keep_last)
+        status = open_run(pool, sim, name, fields, run, first_step, step_stride, attributes, expire_after, keep_last, &
+          keep_if)
       end select
     end select
   end function
 
   ! For whole steps. `writer` counts from 0, as MPI ranks do. `derive` has what tidepool_derived() gives.
   integer function pool_open_steps(pool, sim, name, writer, writers, run, attributes, expire_after, keep_last, &
-      derive) result(status)
+      derive, keep_if) result(status)
     class(tidepool_pool), intent(in) :: pool
     type(tidepool_sim), intent(out) :: sim
     character(*), intent(in) :: name
@@ -115,11 +117,12 @@ contains
     type(tidepool_attribute), intent(in), optional :: attributes(:)
     integer, intent(in), optional :: expire_after, keep_last
     type(tidepool_field), intent(in), optional :: derive(:)
+    character(*), intent(in), optional :: keep_if
     type(tidepool_field), allocatable :: fields(:)
     allocate (fields(0))
     if (present(derive)) fields = derive
     status = open_run(pool, sim, name, fields, run, attributes=attributes, seat=[writer, writers], &
-      expire_after=expire_after, keep_last=keep_last)
+      expire_after=expire_after, keep_last=keep_last, keep_if=keep_if)
   end function
 
   integer function check_list(list, entry_bytes, what) result(status)
@@ -133,7 +136,7 @@ contains
   end function
 
   integer function open_run(pool, sim, name, fields, run, first_step, step_stride, attributes, expire_after, &
-      keep_last, seat) result(status)
+      keep_last, keep_if, seat) result(status)
     class(tidepool_pool), intent(in) :: pool
     type(tidepool_sim), intent(inout) :: sim
     character(*), intent(in) :: name
@@ -142,6 +145,8 @@ contains
     class(*), intent(in), optional :: first_step, step_stride
     type(tidepool_attribute), intent(in), optional, target :: attributes(:)
     integer, intent(in), optional :: expire_after, keep_last, seat(2)
+    character(*), intent(in), optional :: keep_if
+    character(:, kind=c_char), allocatable, target :: condition
     type(c_attribute), allocatable, target :: described(:)
     character(text_length + 1, kind=c_char), target :: c_name, c_run_name
     type(field_referents), allocatable, target :: referents(:)
@@ -163,6 +168,10 @@ contains
     if (present(step_stride)) call widen(step_stride, declaration%step_stride, status)
     if (present(expire_after)) declaration%expire_after = expire_after
     if (present(keep_last)) declaration%keep_last = keep_last
+    if (present(keep_if)) then
+      condition = to_c(keep_if)
+      declaration%keep_if = c_loc(condition)
+    end if
     declaration%field_count = size(fields)
     if (size(fields) > 0) declaration%fields = c_loc(converted)
     if (status == TIDEPOOL_OK) status = c_open(pool%handle, declaration, sim%handle)

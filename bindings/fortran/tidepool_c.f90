@@ -58,6 +58,7 @@ module tidepool_c
     integer(c_int64_t) :: writer = 0, writers = 0
     real(c_double) :: expire_after = 0
     integer(c_int64_t) :: keep_last = 0
+    type(c_ptr) :: keep_if = c_null_ptr
   end type
 
   type, bind(c) :: c_step

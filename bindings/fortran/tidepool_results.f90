@@ -50,6 +50,7 @@ module tidepool_results
   contains
     procedure :: steps => run_steps, step => run_step, wait => run_wait, state => run_state
     include "tidepool_series_bindings.inc"
+    procedure :: summary => run_summary, summaries_json => run_summaries_json
     procedure :: statistics => run_statistics, json => run_json, close => run_close
   end type
 
@@ -156,6 +157,26 @@ contains
     status = 0
     call widen(number, step%number, status)
     if (status == 0) status = r_step_open(run%handle, step%number, step%handle)
+  end function
+
+  ! Opens the step, or its summary if the pool has dropped it. That has no values.
+  integer function run_summary(run, step, number) result(status)
+    class(tidepool_results_run), intent(in) :: run
+    type(tidepool_results_step), intent(out) :: step
+    class(*), intent(in) :: number
+    status = 0
+    call widen(number, step%number, status)
+    if (status == 0) status = r_summary_open(run%handle, step%number, step%handle)
+  end function
+
+  ! A field's figures in every step, dropped ones too.
+  integer function run_summaries_json(run, field, text) result(status)
+    class(tidepool_results_run), intent(in) :: run
+    character(*), intent(in) :: field
+    character(:), allocatable, intent(out) :: text
+    type(c_ptr) :: given
+    status = r_run_summaries_json(run%handle, to_c(field), given)
+    if (status == 0) call take_text(given, text)
   end function
 
   ! Opens the first published step whose number is at least `from`. Without `timeout` it waits until the run ends.

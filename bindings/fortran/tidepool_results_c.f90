@@ -153,6 +153,20 @@ module tidepool_results_c
       type(c_ptr), intent(inout) :: opened
     end function
 
+    integer(c_int) function r_summary_open(run, step, opened) bind(c, name="tidepool_results_summary_open")
+      import
+      type(c_ptr), value :: run
+      integer(c_int64_t), value :: step
+      type(c_ptr), intent(inout) :: opened
+    end function
+
+    integer(c_int) function r_run_summaries_json(run, field, json) bind(c, name="tidepool_results_run_summaries_json")
+      import
+      type(c_ptr), value :: run
+      character(kind=c_char), intent(in) :: field(*)
+      type(c_ptr), intent(inout) :: json
+    end function
+
     integer(c_int) function r_step_level(step, level, opened) bind(c, name="tidepool_results_step_level")
       import
       type(c_ptr), value :: step

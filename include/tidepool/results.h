@@ -46,6 +46,10 @@ TIDEPOOL_API tidepool_status tidepool_results_timeline_source(const tidepool_res
 TIDEPOOL_API tidepool_status tidepool_results_dataset_json(const tidepool_results* results,
                                                            const char* simulation, const char* run,
                                                            int timeline, char** json);
+/* The same, with the figures of every step in place of arrays, dropped ones too. */
+TIDEPOOL_API tidepool_status tidepool_results_summaries_dataset_json(const tidepool_results* results,
+                                                                     const char* simulation, const char* run,
+                                                                     int timeline, char** json);
 
 /* A null `run` opens the newest. */
 TIDEPOOL_API tidepool_status tidepool_results_run_open(const tidepool_results* results,
@@ -60,6 +64,11 @@ TIDEPOOL_API void tidepool_results_run_close(tidepool_results_run* run);
 TIDEPOOL_API const char* tidepool_results_run_name(const tidepool_results_run* run);
 /* The declaration. */
 TIDEPOOL_API tidepool_status tidepool_results_run_json(const tidepool_results_run* run, char** json);
+/* A field's figures in every step that has it, dropped ones too. It has a list for each of "step", "time",
+ * "kept", "count", "min", "max", "mean", "variance", "nan_count", "inf_count" and "features", and one for
+ * each of "plugins". */
+TIDEPOOL_API tidepool_status tidepool_results_run_summaries_json(const tidepool_results_run* run,
+                                                                 const char* field, char** json);
 /* The published steps, ascending, read afresh. */
 TIDEPOOL_API tidepool_status tidepool_results_run_steps(const tidepool_results_run* run, int64_t** steps,
                                                         size_t* count);
@@ -101,6 +110,10 @@ TIDEPOOL_API tidepool_status tidepool_results_run_first_missed(const tidepool_re
 /* TIDEPOOL_NOT_FOUND if the step is not declared, not published yet, or deleted. */
 TIDEPOOL_API tidepool_status tidepool_results_step_open(const tidepool_results_run* run, int64_t step,
                                                         tidepool_results_step** opened);
+/* The same, but a step that the pool has dropped opens as its summary: it has its figures, analyses and
+ * attachments, and no values. */
+TIDEPOOL_API tidepool_status tidepool_results_summary_open(const tidepool_results_run* run, int64_t step,
+                                                           tidepool_results_step** opened);
 TIDEPOOL_API void tidepool_results_step_close(tidepool_results_step* step);
 /* The labels, and each field's analysis and attachment names. Of a whole step it reads all the index, and
  * also has what the next two calls give. */

@@ -229,6 +229,20 @@ class Run {
     return {opened, number};
   }
 
+  // The step, or its summary if the pool has dropped it. That has no values.
+  [[nodiscard]] Step summary(int64_t number) const {
+    tidepool_results_step* opened = nullptr;
+    check(tidepool_results_summary_open(handle_.get(), number, &opened));
+    return {opened, number};
+  }
+
+  // See tidepool_results_run_summaries_json().
+  [[nodiscard]] std::string summaries_json(const std::string& field) const {
+    detail::HandedOut<char> text;
+    check(tidepool_results_run_summaries_json(handle_.get(), field.c_str(), &text.data));
+    return text.data;
+  }
+
   [[nodiscard]] std::vector<tidepool_results_sample> statistics(const std::string& field,
                                                                 std::span<const int64_t> steps,
                                                                 int level = TIDEPOOL_COARSEST_LEVEL) const {

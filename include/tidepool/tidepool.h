@@ -200,6 +200,10 @@ typedef struct tidepool_declaration {
    * among the run's last so many. */
   double expire_after;
   int64_t keep_last;
+
+  /* A condition on a step's statistics, such as "max(ke) > 50". The pool drops the values of each step of
+   * which it is false, and keeps the step's summary. See docs/summaries.md. */
+  const char* keep_if;
 } tidepool_declaration;
 
 /* A box of one field at one step. The same values in any layout are the same block. */

@@ -97,7 +97,8 @@ class Pool {
                                            given.writer,
                                            given.writers,
                                            given.expire_after,
-                                           given.keep_last};
+                                           given.keep_last,
+                                           given.keep_if.empty() ? nullptr : given.keep_if.c_str()};
     tidepool_sim* sim = nullptr;
     check(tidepool_open(handle_.get(), &declaration, &sim));
     return Simulation({handle_, sim});

@@ -273,6 +273,7 @@ struct Declaration {
   double expire_after = 0;  // Seconds.
   int64_t keep_last = 0;
   std::vector<Derived> derive{};
+  std::string keep_if{};  // Unless empty, the pool drops the values of each step of which this is false.
 };
 
 // The solver's own names for a step.

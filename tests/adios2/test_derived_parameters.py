@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.windows import closed_windows
+from support.windows import closed_windows, wait_for_steps
 
 WRITE = """
 with adios2.Stream(io, 'flow.bp', 'w') as out:
@@ -23,7 +23,16 @@ def test_parameters_declare_them(site):
     assert step.analysis["big"]["min"] == 2 and step.analysis["big"]["features"]["count"] == 1
 
 
+def test_a_parameter_drops_steps_by_a_condition(site):
+    site.use_pool(Name="flow", KeepIf="max(u) > 50")
+    site.python(WRITE)
+    run = closed_windows(site.pool.store, "flow")
+    wait_for_steps(run, [])
+    assert run.summary(0)["u"]["max"] == 7
+
+
 @pytest.mark.parametrize("parameters, cause", [
+    ({"KeepIf": "max(u) >"}, "keep_if: at its end"),
     ({"Derive.a": "u +"}, "at its end"), ({"DeriveOptions.a": "store:false"}, "needs a parameter Derive"),
     ({"Derive.a": "u", "DeriveOptions.a": "colour:red"}, "must be one of")])
 def test_a_bad_one_is_named(site, parameters, cause):

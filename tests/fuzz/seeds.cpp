@@ -41,6 +41,9 @@ int main(int count, char** arguments) {
   write("declaration", serialize(rich));
   rich.derived = {{"ddx(lon)**2", {.name = "slope", .dimensions = 1, .shape = {1, 1, 1}}}};
   write("declaration", serialize(rich));
+  write("condition",
+        "max(u[0]) / std(`a b`) > 2 * pi or not step % 10 == 0 & minimum(dt, features(u)) <= time");
+  write("summary", serialize(Manifest{.fields = {{.analysis_json = "{}", .attachments = {{"a.png"}}}}}));
   write("expression", "where(u[1] > 0 & not `a b` <= 1e-3, qcriterion(u[0], v, w), -ddz(v % 2)**2)");
   migrate::OldPart part{.run = {"jet", "7"}, .config = ConfigId{1}, .base = 5, .window = 9};
   part.votes = {{.slot = 1, .ballot = {1}}};

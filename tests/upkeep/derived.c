@@ -1,4 +1,4 @@
-/* Declares derived fields. Usage: derived_in_c POOL_FILE */
+/* Declares derived fields, and a condition that drops the step. Usage: derived_in_c POOL_FILE */
 #include <stdio.h>
 #include <tidepool/tidepool.h>
 
@@ -8,7 +8,8 @@ int main(int argc, char** argv) {
       {sizeof(tidepool_field), "u", .dimensions = 2, .shape = {2, 3}, .blocks = 1, .lossless = 1},
       {sizeof(tidepool_field), "slope", .expression = "ddx(u)", .abs_error = 1e-3},
       {sizeof(tidepool_field), "square", .expression = "u**2", .analyses_only = 1}};
-  const tidepool_declaration run = {sizeof run, "c", .fields = fields, .field_count = 3};
+  const tidepool_declaration run = {sizeof run, "c", .fields = fields, .field_count = 3,
+                                    .keep_if = "max(square) > 300"};
   const tidepool_block block = {sizeof block, .field = "u", .dimensions = 2, .shape = {2, 3},
                                 .float32 = cells};
   tidepool_pool* pool = NULL;

@@ -1,4 +1,4 @@
-! Declares derived fields. Usage: derived_in_fortran POOL_FILE
+! Declares derived fields, and a condition that drops the step. Usage: derived_in_fortran POOL_FILE
 program derived
   use tidepool
   implicit none
@@ -10,7 +10,7 @@ program derived
   call get_command_argument(1, file)
   call check(pool%connect(trim(file)))
   call check(pool%open(sim, "fortran", 0, 1, derive=[tidepool_derived("slope", "ddx(u)", abs_error=1e-3), &
-    tidepool_derived("square", "u**2", store=.false.)]))
+    tidepool_derived("square", "u**2", store=.false.)], keep_if="max(square) > 300   "))
   call check(sim%step(step, 0))
   call check(step%put(tidepool_field("u", [3, 2], lossless=.true.), [1, 1], cells))
   call check(step%submit())

@@ -273,6 +273,9 @@ def test_every_language_declares_them(shared_pool, language):
     assert step["slope"].info.error == pytest.approx(1e-3) and step.analysis["square"]["max"] == 256
     with pytest.raises(KeyError, match="only the analyses"):
         step["square"][...]
+    source = tidepool.results(shared_pool.store)[language]
+    wait_for_steps(source, [])
+    assert source.summary(0)["u"]["max"] == 16
 
 
 def test_a_restored_run_has_its_derived_steps_and_their_windows_as_they_were(pool, tmp_path):

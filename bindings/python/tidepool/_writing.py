@@ -159,13 +159,17 @@ class Pool:
              fields: Optional[Mapping[str, Field]] = None, attributes: Optional[Mapping[str, Any]] = None,
              writer: Optional[int] = None, writers: Optional[int] = None,
              expire_after: float | datetime.timedelta | None = None,
-             keep_last: Optional[int] = None, derive: Optional[Mapping[str, Derived]] = None) -> Simulation:
+             keep_last: Optional[int] = None, derive: Optional[Mapping[str, Derived]] = None,
+             keep_if: Optional[str] = None) -> Simulation:
         """Declares a run, or joins it. Every rank gives the same arguments, or Conflict shows the difference.
 
         For whole steps, give the number of `writers`, and which `writer` this is, from 0. For blocks, give
         the `fields`, `first_step` and `step_stride`.
 
         `derive` has fields that the pool computes from each step, and publishes as NAME.derived.
+
+        With `keep_if`, such as "max(u) > 50", the pool drops the values of each step of which that is false,
+        and keeps its summary.
 
         With `expire_after`, in seconds, or `keep_last`, the pool deletes each step that was published so long
         ago and is not among the run's last so many.
@@ -177,6 +181,9 @@ class Pool:
         declaration = c_declaration(name, run, first_step, step_stride, fields, attributes, writer, writers,
                                     derive or {})
         declaration.expire_after, declaration.keep_last = c_expiry(expire_after, keep_last)
+        if keep_if is not None and not isinstance(keep_if, str):
+            raise Invalid(f'keep_if is {keep_if!r:.80}, but must be a text such as "max(u) > 50"')
+        declaration.keep_if = None if keep_if is None else c_string(keep_if)
         opened: concurrent.futures.Future[Simulation] = concurrent.futures.Future()
 
         def open_run() -> None:

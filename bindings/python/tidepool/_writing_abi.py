@@ -42,7 +42,8 @@ class Declaration(Structure):
     _fields_ = [("struct_size", c_size_t), ("name", c_char_p), ("run", c_char_p), ("first_step", c_int64),
                 ("step_stride", c_int64), ("fields", POINTER(Field)), ("field_count", c_size_t),
                 ("attributes", POINTER(Attribute)), ("attribute_count", c_size_t),
-                ("writer", c_int64), ("writers", c_int64), ("expire_after", c_double), ("keep_last", c_int64)]
+                ("writer", c_int64), ("writers", c_int64), ("expire_after", c_double), ("keep_last", c_int64),
+                ("keep_if", c_char_p)]
 
 
 class Step(Structure):

@@ -160,12 +160,12 @@ def _split(path: str) -> tuple[str, str]:
     return other_shards + bar + parent + mark + query, urllib.parse.unquote(last)
 
 
-def _find(path: str, run: str | None, timeline: bool) -> tuple[StoreHandle, Any]:
+def _find(path: str, run: str | None, timeline: bool, summaries: bool) -> tuple[StoreHandle, Any]:
     """The store and the layout that STORE/NAME or STORE/NAME/RUN stands for. A named run costs no others."""
     parent, last = _split(path)
     try:
         store = StoreHandle(parent)
-        return store, store.dataset(last, run, timeline)
+        return store, store.dataset(last, run, timeline, summaries)
     except _NO_SIMULATION as error:
         as_simulation = error
     location, name = _split(parent)
@@ -176,7 +176,7 @@ def _find(path: str, run: str | None, timeline: bool) -> tuple[StoreHandle, Any]
     try:
         if run not in (None, last):
             raise ValueError(f"the path names run {last!r}, but `run` is {run!r}")
-        return store, store.dataset(name, last, timeline)
+        return store, store.dataset(name, last, timeline, summaries)
     except _NO_SIMULATION:
         if name in store.simulations():
             raise
@@ -277,7 +277,8 @@ def _variable(steps: _Steps, name: str, described: Mapping[str, Any], is_masked:
 class TidepoolBackend(BackendEntrypoint):
     """Opens the newest run, the one that `run` or STORE/NAME/RUN names, or the `timeline` across runs.
 
-    With `simulation`, the path is the store's own.
+    With `simulation`, the path is the store's own. With `summaries`, the dataset has figures such as `u_max`
+    for every step, dropped ones too, in place of the fields.
     As elsewhere in xarray, fill values read as NaN unless `mask_and_scale` is False. Fields with units of
     time stay numbers unless `decode_times` or `decode_timedelta` is given. The steps' own times become dates
     if the run's `time_units` name one, unless `decode_times` is False.
@@ -286,19 +287,19 @@ class TidepoolBackend(BackendEntrypoint):
     description = "Open the results of a simulation in a Tidepool store"
     open_dataset_parameters = ("filename_or_obj", "drop_variables", "mask_and_scale", "decode_times",
                                "decode_timedelta", "decode_coords", "concat_characters", "use_cftime",
-                               "simulation", "run", "timeline")
+                               "simulation", "run", "timeline", "summaries")
 
     def open_dataset(  # type: ignore[override]
         self, filename_or_obj: str | os.PathLike[str], *, simulation: str | None = None,
-        run: str | int | None = None, timeline: bool = False, decode_times: Any = None,
-        decode_timedelta: Any = False, **decoding: Any,
+        run: str | int | None = None, timeline: bool = False, summaries: bool = False,
+        decode_times: Any = None, decode_timedelta: Any = False, **decoding: Any,
     ) -> xarray.Dataset:
         path, run = os.fspath(filename_or_obj), None if run is None else str(run)
         if simulation:
             store = StoreHandle(os.path.expanduser(path))
-            layout = store.dataset(simulation, run, timeline)
+            layout = store.dataset(simulation, run, timeline, summaries)
         else:
-            store, layout = _find(path, run, timeline)
+            store, layout = _find(path, run, timeline, summaries)
         name = layout["name"]
         for note in layout["left_out"] + layout["fields_left_out"]:
             warnings.warn(note, LeftOutWarning, stacklevel=3)
@@ -310,6 +311,8 @@ class TidepoolBackend(BackendEntrypoint):
                      for field, about in layout["variables"].items()}
         attributes = {**layout["attributes"], "simulation": name}
         dataset = xarray.Dataset(variables, _coordinates(layout), attributes)
+        if summaries:
+            dataset = dataset.reset_coords(list(layout["tracks"]))
         dataset = _decode(dataset, decode_times=decode_times or False, decode_timedelta=decode_timedelta,
                           **decoding)
         time = layout["names"]["time"]

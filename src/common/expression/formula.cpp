@@ -258,12 +258,14 @@ Extent Formula::reach() const {
 }
 
 Result<Formula> compile(std::string_view text) {
-  const Result<std::vector<SyntaxNode>> nodes = parse(text);
-  if (!nodes) return fail(nodes.error());
+  return parse(text).and_then(std::bind_front(compile_nodes, text));
+}
+
+Result<Formula> compile_nodes(std::string_view text, const std::vector<SyntaxNode>& nodes) {
   Formula formula;
   TermList list;
   Ids stack;
-  for (const SyntaxNode& node : *nodes) {
+  for (const SyntaxNode& node : nodes) {
     const Ids arguments(stack.end() - static_cast<ptrdiff_t>(node.arguments), stack.end());
     stack.resize(stack.size() - node.arguments);
     Result<uint32_t> id = node.kind == SyntaxNode::Kind::kNumber ? list.number(node.number)

@@ -62,5 +62,7 @@ struct Formula {
 
 // kInvalid names the place and the cause.
 Result<Formula> compile(std::string_view text);
+// The same, for nodes that the caller has parsed from the text, and may have changed.
+Result<Formula> compile_nodes(std::string_view text, const std::vector<SyntaxNode>& nodes);
 
 }  // namespace tp::expression

@@ -187,7 +187,8 @@ Result<> Declaration::check_block(StepIndex index, Slot slot, const Box& box) co
 }
 
 uint16_t RunInfo::format_version() const {
-  if (!declaration.derived.empty()) return 6;  // A pool that ignored them would let their steps expire.
+  // A pool that ignored them would delete steps that must stay.
+  if (!declaration.derived.empty() || !declaration.keep_if.empty()) return 6;
   if (declaration.id.uid.has_own_folder()) return 5;
   if (is_nested(declaration.id.uid)) return 4;
   if (declaration.writers > 0 || declaration.attribute_bytes() > kShortAttributeBytes ||

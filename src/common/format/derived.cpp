@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/expression/condition.hpp"
 #include "common/format/axes.hpp"
 #include "common/format/text.hpp"
 
@@ -172,6 +173,32 @@ Result<> check_derivation(Derivation& derivation, const Declaration& run) {
       });
 }
 
+// Empty if there may be steps that have the fact.
+std::string problem_of(const expression::Fact& fact, const Declaration& run) {
+  using Kind = expression::Fact::Kind;
+  const auto sent = std::ranges::find(run.fields, fact.field, &FieldSpec::name);
+  const auto derived =
+      std::ranges::find_if(run.derived, [&](const Derivation& one) { return one.field.name == fact.field; });
+  const bool is_sent = sent != run.fields.end();
+  const bool is_derived = derived != run.derived.end();
+  if (fact.is_label())
+    return is_sent || is_derived ? fmt::format("{0} is a field too: write max({0}) for that", fact.field)
+                                 : "";
+  if (is_sent && is_derived) return "a field that is sent and a derived one both have this name";
+  if (!is_sent && !is_derived)
+    return run.writers > 0 ? "" : fmt::format("there is no field {}", quoted_text(fact.field));
+  const FieldSpec& field = is_sent ? *sent : derived->field;
+  const size_t components = components_of(field.dtype);
+  if (fact.component && *fact.component >= components)
+    return fmt::format("'{}' has no such component", field.name);
+  if (fact.kind == Kind::kFeatures && !field.features_above)
+    return fmt::format("'{}' has no features_above", field.name);
+  if (fact.kind == Kind::kScalar &&
+      (is_derived || field.domain().cells() > 1 || (components > 1 && !fact.component)))
+    return fmt::format("'{0}' is no single number: name one of its statistics, such as max({0})", field.name);
+  return {};
+}
+
 }  // namespace
 
 Result<FittedFormula> fit_formula(const Derivation& derivation, std::span<const FieldSpec> fields) {
@@ -214,6 +241,23 @@ Result<> normalize_derivations(Declaration& declaration) {
       return fail(Code::kInvalid, "derived field '{}': {}", derivation.field.name, sound.error().message);
   }
   return {};
+}
+
+Result<> check_condition(const Declaration& declaration) {
+  const std::string& text = declaration.keep_if;
+  if (text.empty()) return {};
+  return check_text("it", text, "\t\r\n")
+      .and_then([&] { return expression::compile_condition(text); })
+      .and_then([&](const expression::Condition& condition) {
+        for (const expression::Fact& fact : condition.facts) {
+          if (const std::string problem = problem_of(fact, declaration); !problem.empty())
+            return Result<>(fail(expression::error_at(text, fact.position, problem)));
+        }
+        return Result<>();
+      })
+      .map_error([](const Error& error) {
+        return Error{Code::kInvalid, "keep_if: " + error.message};
+      });
 }
 
 }  // namespace tp

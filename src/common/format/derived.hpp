@@ -30,5 +30,7 @@ Result<FittedFormula> fit_formula(const Derivation& derivation, std::span<const 
 
 // For normalize(), once the fields are normal. Sorts the derivations by name.
 Result<> normalize_derivations(Declaration& declaration);
+// Likewise, after that: checks `keep_if` as far as the declaration tells the fields.
+Result<> check_condition(const Declaration& declaration);
 
 }  // namespace tp

@@ -65,6 +65,7 @@ Properties properties_of(const Declaration& declaration) {
           {"writers", declaration.writers > 0 ? fmt::to_string(declaration.writers) : "none"},
           {"expiry", to_string(declaration.expiry)},
           {"derive", fmt::format("[{:?}]", fmt::join(derived, ", "))},
+          {"keep_if", fmt::format("{:?}", declaration.keep_if)},
           {"first_step", fmt::to_string(declaration.first_step)},
           {"step_stride", fmt::to_string(declaration.step_stride)}};
 }

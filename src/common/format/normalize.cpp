@@ -160,10 +160,10 @@ Result<> check_over_time(const FieldSpec& field) {
 }
 
 // Only whole steps are deleted. Whoever counts on the room should learn at once that it will not come.
-Result<> check_drops(const std::vector<FieldSpec>& fields, bool derives) {
+Result<> check_drops(const std::vector<FieldSpec>& fields, bool needs_no_window) {
   for (const FieldSpec& field : fields) {
     if (!field.over_time.drops_snapshots || field.is_static) continue;
-    if (!derives &&
+    if (!needs_no_window &&
         std::ranges::none_of(fields, [](const FieldSpec& any) { return any.over_time.longest() > 0; }))
       return fail(Code::kInvalid, "field '{}' has drop_snapshots, but no field has a window", field.name);
     for (const FieldSpec& other : fields) {
@@ -256,10 +256,12 @@ Result<Declaration> normalize(Declaration declaration) {
     return fail(Code::kInvalid, "field '{}' is declared twice", twin->name);
   }
   return check_expiry(declaration.expiry)
-      .and_then([&] { return check_drops(fields, !declaration.derived.empty()); })
+      .and_then(
+          [&] { return check_drops(fields, !declaration.derived.empty() || !declaration.keep_if.empty()); })
       .and_then([&] { return link_coordinates(fields); })
       .and_then([&] { return normalize_derivations(declaration); })
       .and_then([&] { return check_derived_drops(declaration); })
+      .and_then([&] { return check_condition(declaration); })
       .map([&] { return std::move(declaration); });
 }
 

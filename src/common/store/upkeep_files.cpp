@@ -112,7 +112,8 @@ bool asks_for_windows(std::span<const FieldSpec> fields) {
 }
 
 bool asks_for_upkeep(const Declaration& declaration) {
-  return declaration.expiry.is_set() || !declaration.derived.empty() || asks_for_windows(declaration.fields);
+  return declaration.expiry.is_set() || !declaration.derived.empty() || !declaration.keep_if.empty() ||
+         asks_for_windows(declaration.fields);
 }
 
 Result<> enlist_for_upkeep(Store& store, const RunId& run) {

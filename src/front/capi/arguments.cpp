@@ -210,6 +210,9 @@ Result<Declaration> convert(const tidepool_declaration* raw) {
   if (Result<> fits = check_range("keep_last", given->keep_last, 0, INT64_MAX); !fits)
     return fail(fits.error());
   declaration.expiry = {given->expire_after, static_cast<uint64_t>(given->keep_last)};
+  if (given->keep_if != nullptr) declaration.keep_if = given->keep_if;
+  if (given->keep_if != nullptr && declaration.keep_if.empty())
+    return fail(Code::kInvalid, "keep_if is empty");
   if (given->writers != 0 || given->writer != 0) {
     const Result<> seated = check_range("writers", given->writers, 1, kMaxWriters).and_then([&] {
       return check_range("writer", given->writer, 0, given->writers - 1);

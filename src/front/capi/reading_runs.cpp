@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "front/capi/reading.hpp"
-#include "results/reader/series.hpp"
+#include "results/reader/summary_table.hpp"
 
 using tp::Result;
 using tp::capi::call;
@@ -132,6 +132,19 @@ tidepool_status tidepool_results_dataset_json(const tidepool_results* results, c
   });
 }
 
+tidepool_status tidepool_results_summaries_dataset_json(const tidepool_results* results,
+                                                        const char* simulation, const char* run, int timeline,
+                                                        char** json) {
+  return call({results, simulation, json}, [&] {
+    return tp::dataset_of_summaries(results->reader, {simulation, optional_text(run), timeline != 0}, {})
+        .map([&](const tp::Dataset& dataset) {
+          tp::Json described = tp::describe(dataset);
+          described["left_out"] = tp::Json::array();
+          *json = hand_out(described);
+        });
+  });
+}
+
 tidepool_status tidepool_results_run_open(const tidepool_results* results, const char* simulation,
                                           const char* run, tidepool_results_run** opened) {
   return call({results, simulation, opened}, [&] {
@@ -151,6 +164,15 @@ tidepool_status tidepool_results_run_json(const tidepool_results_run* run, char*
   return call({run, json}, [&] {
     *json = hand_out(tp::describe(run->run.info()));
     return Result<>();
+  });
+}
+
+tidepool_status tidepool_results_run_summaries_json(const tidepool_results_run* run, const char* field,
+                                                    char** json) {
+  return call({run, field, json}, [&] {
+    return tp::describe_summaries(run->run, field).map([&](const tp::Json& described) {
+      *json = hand_out(described);
+    });
   });
 }
 

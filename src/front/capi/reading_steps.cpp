@@ -2,6 +2,7 @@
 #include "front/capi/reading.hpp"
 #include "results/reader/figures.hpp"
 #include "results/reader/quantiles.hpp"
+#include "results/reader/summaries.hpp"
 
 using tp::Code;
 using tp::Result;
@@ -49,6 +50,15 @@ tidepool_status tidepool_results_step_open(const tidepool_results_run* run, int6
   return call({run, opened}, [&] {
     return run->run.step(step).map(
         [&](const tp::Step& found) { *opened = new tidepool_results_step{found}; });
+  });
+}
+
+tidepool_status tidepool_results_summary_open(const tidepool_results_run* run, int64_t step,
+                                              tidepool_results_step** opened) {
+  return call({run, opened}, [&] {
+    return tp::step_or_summary(run->run, step).map([&](const tp::Step& found) {
+      *opened = new tidepool_results_step{found};
+    });
   });
 }
 

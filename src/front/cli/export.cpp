@@ -2,7 +2,7 @@
 #include "front/cli/results_options.hpp"
 #include "results/export/vtk.hpp"
 #include "results/export/zarr.hpp"
-#include "results/reader/series.hpp"
+#include "results/reader/summary_table.hpp"
 
 namespace tp::cli::export_command {
 namespace {
@@ -14,13 +14,15 @@ struct Options : RunOptions {
   std::string time_units;
   bool compress = false;
   bool timeline = false;
+  bool summaries = false;
   std::vector<std::string> fields;
   int64_t from = INT64_MIN;
   int64_t to = INT64_MAX;
   uint32_t wait_s = 30;
 };
 
-Result<> with_chosen(const Options& options, const std::function<Result<>(const Series&)>& use) {
+Result<> with_chosen(const Options& options,
+                     const std::function<Result<>(const Reader&, const SeriesChoice&)>& use) {
   const Result<Reader> reader = Reader::open(options.store);
   if (!reader) return fail(reader.error());
   const SeriesChoice choice{options.name, options.run, options.timeline, options.from, options.to};
@@ -29,7 +31,7 @@ Result<> with_chosen(const Options& options, const std::function<Result<>(const 
       fmt::print(stderr, "Waiting for the pool, which has just published step {}; --wait 0 does not\n", step);
   };
   return await_publishing(*reader, choice, std::chrono::seconds(options.wait_s), waiting).and_then([&] {
-    return with_series(*reader, choice, use);
+    return use(*reader, choice);
   });
 }
 
@@ -40,15 +42,27 @@ Result<> write_format(const Options& options, const Dataset& dataset, NetcdfWrit
   return export_zarr(dataset, options.zarr, chunks, step_progress());
 }
 
+void set_time_units(const Options& options, Dataset& dataset) {
+  if (options.time_units.empty()) return;
+  dataset.attributes["time_units"] = {.text = options.time_units};
+  dataset.time_scale.units = options.time_units;
+}
+
+Result<> write_summaries(const Options& options, Dataset dataset, NetcdfWriter write_netcdf) {
+  if (dataset.steps.empty()) return fail(Code::kNotFound, "'{}' has no summary to export", options.name);
+  set_time_units(options, dataset);
+  return write_format(options, dataset, write_netcdf).map([&] {
+    fmt::print("Wrote the summaries of {} steps to {}\n", dataset.steps.size(),
+               options.zarr + options.netcdf);
+  });
+}
+
 Result<> write(const Options& options, const std::vector<TimelinePart>& parts, NetcdfWriter write_netcdf) {
   if (parts.front().steps.empty())
     return fail(Code::kNotFound, "'{}' has no published step to export", options.name);
   Result<Dataset> dataset = make_dataset(parts, options.fields);
   if (!dataset) return fail(dataset.error());
-  if (!options.time_units.empty()) {
-    dataset->attributes["time_units"] = {.text = options.time_units};
-    dataset->time_scale.units = options.time_units;
-  }
+  set_time_units(options, *dataset);
   if (!options.netcdf.empty() && !dataset->time_name.empty() && dataset->time_scale.units.empty())
     dataset->remarks.emplace_back("The times have no units, so CDO takes them all for 0: give --time-units");
   return write_format(options, *dataset, write_netcdf).map([&] {
@@ -71,13 +85,22 @@ Result<> export_steps(const Options& options) {
     return fail(Code::kInvalid, "give one of --zarr FOLDER, --vtk FOLDER and --netcdf FILE");
   if (!options.time_units.empty() && !options.vtk.empty())
     return fail(Code::kInvalid, "--time-units needs --netcdf or --zarr");
+  if (options.summaries && !options.vtk.empty())
+    return fail(Code::kInvalid, "--summaries needs --netcdf or --zarr");
   if (options.compress && options.zarr.empty()) return fail(Code::kInvalid, "--compress needs --zarr");
   const Result<NetcdfWriter> write_netcdf = options.netcdf.empty() ? nullptr : netcdf_writer();
   if (!write_netcdf) return fail(write_netcdf.error());
   std::vector<std::string> left_out;
-  Result<> done = with_chosen(options, [&](const Series& series) {
-    left_out = series.left_out;
-    return write(options, series.parts, *write_netcdf);
+  Result<> done = with_chosen(options, [&](const Reader& reader, const SeriesChoice& choice) {
+    if (options.summaries) {
+      return dataset_of_summaries(reader, choice, options.fields).and_then([&](Dataset&& dataset) {
+        return write_summaries(options, std::move(dataset), *write_netcdf);
+      });
+    }
+    return with_series(reader, choice, [&](const Series& series) {
+      left_out = series.left_out;
+      return write(options, series.parts, *write_netcdf);
+    });
   });
   std::fflush(stdout);
   for (const std::string& note : left_out) fmt::print(stderr, "{}.\n", note);
@@ -94,6 +117,8 @@ Action define(CLI::App& app) {
   app.add_flag("--compress", options->compress,
                "Compress Zarr's chunks with zstd, which an old ncdump cannot read");
   app.add_flag("--timeline", options->timeline, "One sequence of steps across the runs of a restarted job");
+  app.add_flag("--summaries", options->summaries,
+               "The statistics of every step, dropped ones too, in place of values");
   app.add_option("--field", options->fields, "Only this field or table; may be repeated")
       ->allow_extra_args(false);
   app.add_option("--from", options->from, "The first step to export");

@@ -6,6 +6,7 @@
 #include "results/reader/describe.hpp"
 #include "results/reader/figures.hpp"
 #include "results/reader/quantiles.hpp"
+#include "results/reader/summaries.hpp"
 #include "results/reader/value_text.hpp"
 
 namespace tp::cli::show_command {
@@ -41,8 +42,10 @@ void print_declared(const FieldSpec& field, std::string_view aspect) {
 
 void print_published(const FieldSpec& spec, const FieldResult& field) {
   const Stats stats = statistics_of(field);
-  fmt::print("  stored     {} for {} of values\n", size_text(stored_bytes(field)),
-             size_text(raw_bytes(field, spec.dtype)));
+  if (!field.blocks.empty()) {
+    fmt::print("  stored     {} for {} of values\n", size_text(stored_bytes(field)),
+               size_text(raw_bytes(field, spec.dtype)));
+  }
   fmt::print("  cells      {} valid, {} NaN, {} Inf, {} fill\n", stats.count, stats.nan_count,
              stats.inf_count, stats.fill_count);
   if (stats.count > 0) {
@@ -97,6 +100,7 @@ Result<> print_text(const Run& run, const Json& json, const std::optional<Step>&
     const StepLabel& label = step->manifest().label;
     fmt::print("step {}{}{}\n", step->number(), label.cycle ? fmt::format(", cycle {}", *label.cycle) : "",
                label.time ? fmt::format(", time {}", *label.time) : "");
+    if (!step->has_values()) fmt::print("It has been dropped, and this is its summary.\n");
   }
   for (const FieldSpec& field : declaration.fields) {
     fmt::print("\n");
@@ -145,7 +149,7 @@ Result<> show(const Options& options) {
   std::optional<Step> step;
   if (options.step || !steps->empty()) {
     const Result<Step> found =
-        run->step(options.step ? *options.step : steps->back()).and_then(&Step::with_attributes);
+        step_or_summary(*run, options.step ? *options.step : steps->back()).and_then(&Step::with_attributes);
     if (!found) return fail(found.error());
     step = *found;
   }

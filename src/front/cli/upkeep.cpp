@@ -62,6 +62,7 @@ Result<> catch_up(Store& store, const RunId& run, const Clocks& clocks, upkeep::
   std::optional<RunId> follower;
   uint64_t windows = 0;
   uint64_t deleted = 0;
+  std::string doubt;
   while (report.has_moved && !report.is_over) {
     upkeep::Visit visit(store, note_name(run), run, old);
     visit.begin();
@@ -70,9 +71,11 @@ Result<> catch_up(Store& store, const RunId& run, const Clocks& clocks, upkeep::
     report = visit.end(clocks.now());
     windows += report.windows;
     deleted += report.deleted;
+    if (doubt.empty()) doubt = report.doubt;
     if (report.follower) follower = report.follower;
   }
   fmt::print("Published {} windows of {}, and deleted {} steps\n", windows, to_string(run), deleted);
+  if (!doubt.empty()) fmt::print("keep_if could not be evaluated: {}\n", doubt);
   if (Result<> done = follower ? catch_up(store, *follower, clocks, old) : Result<>(); !done) return done;
   if (report.awaits_request) fmt::print("It gets windows only on request: {}\n", report.problem);
   return report.problem.empty() || report.awaits_request

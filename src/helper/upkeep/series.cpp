@@ -8,6 +8,7 @@
 #include "helper/node/tidy.hpp"
 #include "results/reader/decisions.hpp"
 #include "results/reader/published.hpp"
+#include "results/reader/summaries.hpp"
 
 namespace tp::upkeep {
 namespace {
@@ -403,6 +404,15 @@ Result<StepFacts::Windows> Series::look_up(StepIndex step, std::span<const std::
     if (!checked_receipt_.results->contains({name, level})) return StepFacts::Windows::kNoResult;
   }
   return StepFacts::Windows::kAveraged;
+}
+
+Result<std::optional<Step>> Series::window_of(StepIndex step) const {
+  if (!target_ || step / steps_ < first_) return std::nullopt;
+  const StepIndex index = step / steps_ - first_;
+  return Source::open(*target_)
+      .and_then([&](const Source& windows) { return windows.step(index); })
+      .and_then(
+          [&](const std::optional<Step>& there) { return there ? there : stored_summary(*target_, index); });
 }
 
 std::optional<RunId> Series::follower() const {

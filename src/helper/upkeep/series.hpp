@@ -39,6 +39,9 @@ class Series {
   [[nodiscard]] Result<> check_is_there() const;
   // Whether the window that has this step of the source has these results. It must be published.
   Result<StepFacts::Windows> look_up(StepIndex step, std::span<const std::string> results, uint32_t level);
+  // That window, or its summary if it has been dropped. Nothing if the store has neither. It must be
+  // published.
+  [[nodiscard]] Result<std::optional<Step>> window_of(StepIndex step) const;
   // The run of derived steps, if those ask for windows of their own.
   [[nodiscard]] std::optional<RunId> follower() const;
 

@@ -27,7 +27,9 @@ void lower(std::optional<int64_t>& least, int64_t value) { least = std::min(leas
 class Thinner {
  public:
   Thinner(const UpkeepNote& note, const RunFacts& facts)
-      : facts_(facts), drops_(note.has_drops && !note.windows.empty()), thinning_{.note = note} {}
+      : facts_(facts),
+        drops_(facts.has_condition || (note.has_drops && !note.windows.empty())),
+        thinning_{.note = note} {}
 
   Thinning decide() && {
     std::erase_if(note_.lasting, [&](const StepRange& steps) { return steps.to <= note_.expired; });
@@ -35,6 +37,7 @@ class Thinner {
     if (std::ranges::any_of(facts_.rules, [](const Expiry& rule) { return rule.keep_last > 0; }))
       note_.counted = walk(std::max(note_.counted, note_.expired), &Thinner::count);
     if (std::ranges::any_of(facts_.rules, &Expiry::is_set)) walk(note_.expired, &Thinner::expire);
+    forget();
     return std::move(thinning_);
   }
 
@@ -78,10 +81,10 @@ class Thinner {
     return later >= wanted;
   }
 
-  [[nodiscard]] std::optional<int64_t> due_time(StepIndex index, int64_t date) const {
+  [[nodiscard]] std::optional<int64_t> due_time(StepIndex index, int64_t date, bool by_age = false) const {
     std::optional<int64_t> due;
     for (const Expiry& rule : facts_.rules) {
-      if (rule.is_set() && has_later_steps(index, rule.keep_last))
+      if ((by_age ? rule.after_seconds > 0 : rule.is_set()) && has_later_steps(index, rule.keep_last))
         lower(due, expires_at(rule, facts_.now.past_gaps(date)));
     }
     return due;
@@ -109,8 +112,23 @@ class Thinner {
       return false;
     }
     if (is_due) note_.expired = index + 1;
+    if (*due == INT64_MIN) append_step(thinning_.outnumbered, index);
     // Only a later step can show that one with a false date is old.
     return is_due || step.published_unix_ms > facts_.now.latest_unix_ms + kMostClockLeadMs;
+  }
+
+  // A summary expires when its step would have by age.
+  void forget() {
+    for (const auto& [index, date] : facts_.summary_dates) {
+      const std::optional<int64_t> due = due_time(index, date, true);
+      if (!due) return;
+      if (*due <= facts_.now.earliest_unix_ms) {
+        thinning_.forgotten = index + 1;
+        continue;
+      }
+      lower(thinning_.due_unix_ms, *due);
+      if (date <= facts_.now.latest_unix_ms + kMostClockLeadMs) return;
+    }
   }
 
   const RunFacts& facts_;

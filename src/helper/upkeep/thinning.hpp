@@ -14,7 +14,8 @@ struct StepFacts {
     kGone,       // Its deletion has begun.
     kNothing,    // No field was due, or it is a window in which nothing counts.
     kEmpty,      // Its writers have ended it with no field.
-    kSnapshots,  // All its fields have `drop_snapshots`.
+    kSnapshots,  // Its run's `keep_if` is false of it or not yet evaluated, or else all its fields have
+                 // `drop_snapshots`.
     kLasting,
   };
   // Of several windows, the highest counts.
@@ -39,10 +40,14 @@ struct RunFacts {
   std::function<std::optional<StepFacts>(StepIndex)> step;  // Nothing unless all of it could be read.
   // When the step appeared, given its manifest's date. Nothing if that could not be read.
   std::function<std::optional<int64_t>(StepIndex, int64_t)> true_date;
+  bool has_condition = false;                  // The run has a `keep_if`.
+  std::map<StepIndex, int64_t> summary_dates;  // Of the oldest ones.
 };
 
 struct Thinning {
   std::vector<StepRange> drops;
+  std::vector<StepRange> outnumbered;  // Those that expire for `keep_last` alone, and so leave a summary.
+  StepIndex forgotten = 0;             // The summaries before this step are too old.
   // The note once those are deleted, and every step before its `expired`. Each of these two cursors holds by
   // itself.
   UpkeepNote note;

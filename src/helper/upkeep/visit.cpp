@@ -1,12 +1,22 @@
 #include "helper/upkeep/visit.hpp"
 
 #include "helper/upkeep/derived_plan.hpp"
+#include "helper/upkeep/keep_if.hpp"
 #include "helper/upkeep/outputs.hpp"
+#include "helper/upkeep/summarising.hpp"
 #include "helper/upkeep/window_step.hpp"
 #include "results/reader/decisions.hpp"
+#include "results/reader/summary_files.hpp"
 #include "results/reader/unpublished.hpp"
 
 namespace tp::upkeep {
+namespace {
+
+bool goes_by_age(const Rules& rules) {
+  return std::ranges::any_of(rules, [](const Expiry& rule) { return rule.after_seconds > 0; });
+}
+
+}  // namespace
 
 void Visit::begin() {
   if (!went_well(open_run()) || !run_) return;
@@ -174,6 +184,16 @@ bool Visit::has_ended(uint32_t length) const {
   return series_.contains(length) && series_.at(length).is_closed();
 }
 
+// Its derived step must be published.
+Result<StepFacts::Content> Visit::content_by_condition(const Step& step) {
+  const auto find_derived = [&] { return series_.at(kDerivedSeries).window_of(step.manifest().step); };
+  return judge_step(step, find_derived).map([&](const Judgement& judgement) {
+    if (report_.doubt.empty() && !judgement.doubt.empty())
+      report_.doubt = fmt::format("step {} is kept, since {}", step.number(), judgement.doubt);
+    return judgement.keeps ? StepFacts::Content::kLasting : StepFacts::Content::kSnapshots;
+  });
+}
+
 // A step waits for a window that it does not ask for too, unless that will never come.
 Result<StepFacts> Visit::facts_of(const Step& step) {
   using Content = StepFacts::Content;
@@ -196,6 +216,14 @@ Result<StepFacts> Visit::facts_of(const Step& step) {
     facts.content = std::max(facts.content, may_go ? Content::kSnapshots : Content::kLasting);
     if (std::ranges::any_of(wish.windows, [&](uint32_t length) { return length > 0 && is_pending(length); }))
       facts.windows = StepFacts::Windows::kPending;
+  }
+  const auto is_static = [](const OwnField& field) { return field.spec->is_static; };
+  if (!run_->declaration().keep_if.empty() && std::ranges::none_of(fields, is_static)) {
+    const Result<Content> content = note_.windows.contains(kDerivedSeries) && is_pending(kDerivedSeries)
+                                        ? Content::kSnapshots
+                                        : content_by_condition(step);
+    if (!content) return fail(content.error());
+    facts.content = *content;
   }
   if (facts.content != Content::kSnapshots || facts.windows == StepFacts::Windows::kPending) return facts;
   return look_up_results(step, fields).map([&](StepFacts::Windows found) {
@@ -234,6 +262,7 @@ Result<Rules> Visit::read_rules() const {
 
 Thinning Visit::decide(const Rules& rules, const TimeOfDay& now) {
   std::optional<Result<Source>> source;
+  bool is_overtaken = false;
   std::map<StepIndex, std::optional<StepFacts>> known;
   const auto look_at = [&](StepIndex index) {
     const auto [entry, is_new] = known.try_emplace(index);
@@ -242,14 +271,30 @@ Thinning Visit::decide(const Rules& rules, const TimeOfDay& now) {
     const Result<StepFacts> facts =
         source->and_then([&](const Source& steps) { return steps.step(index); })
             .and_then([&](const std::optional<Step>& step) { return step ? facts_of(*step) : StepFacts(); });
-    if (went_well(facts)) entry->second = *facts;
+    if (!facts && facts.error().code == Code::kNotFound) {
+      is_overtaken = true;  // It or its derived step was deleted as it was read.
+    } else if (went_well(facts)) {
+      entry->second = *facts;
+    }
     return entry->second;
   };
   const auto date_of = [&](StepIndex index, int64_t of_manifest) {
     const Result<int64_t> date = true_date(run_->store(), run_->id(), index, of_manifest);
     return went_well(date) ? std::optional(*date) : std::nullopt;
   };
-  return decide_thinning(note_, {rules, now, look_at, date_of});
+  RunFacts facts{rules, now, look_at, date_of, !run_->declaration().keep_if.empty()};
+  if (goes_by_age(rules)) {
+    auto dates = oldest_summary_dates(run_->store(), run_->id());
+    if (went_well(dates)) facts.summary_dates = std::move(*dates);
+  }
+  Thinning thinning = decide_thinning(note_, facts);
+  // New summaries, and those after the oldest, may be due as well.
+  const bool has_more_summaries =
+      thinning.forgotten > 0 ||
+      (goes_by_age(rules) && !(thinning.drops.empty() && thinning.outnumbered.empty()));
+  thinning.has_more |= is_overtaken || has_more_summaries;
+  report_.has_moved |= is_overtaken;
+  return thinning;
 }
 
 // False if the next visit must look again.
@@ -275,6 +320,36 @@ void Visit::come_back_at(int64_t unix_ms, const TimeOfDay& now) {
   report_.due_in_ms = std::min(most, unix_ms - now.earliest_unix_ms);
 }
 
+void Visit::drop(const Thinning& thinning) {
+  const bool has_condition = !run_->declaration().keep_if.empty();
+  if (!went_well(store_summaries(*run_, thinning.drops,
+                                 has_condition ? WithoutSummary::kStays : WithoutSummary::kGoes)))
+    return;
+  // A full store must get its room all the same. A follower then takes the steps for expired.
+  const Result<> marked =
+      thinning.drops.empty() ? Result<>() : mark_dropped(run_->store(), run_->id(), thinning.drops);
+  if (!marked && marked.error().code != Code::kNoSpace && !went_well(marked)) return;
+  if (const Result<Removed> dropped = remove_published(*run_, thinning.drops, false); went_well(dropped)) {
+    report_.deleted += dropped->steps;
+    if (went_well(dropped->unrecorded ? fail(*dropped->unrecorded) : Result<>()))
+      note_.dropped = thinning.note.dropped;
+  }
+}
+
+Result<> Visit::expire_steps(const Rules& rules, const Thinning& thinning) {
+  const StepIndex end = thinning.note.expired;
+  if (end <= note_.expired) return {};
+  const Result<StepIndex> first = first_unneeded(run_->store(), run_->declaration());
+  if (!first) return fail(first.error());
+  std::vector<StepRange> outnumbered = thinning.outnumbered;
+  for (StepRange& steps : outnumbered) steps.from = std::max(steps.from, *first);
+  return store_summaries(*run_, outnumbered, WithoutSummary::kGoes)
+      .and_then([&] {
+        return expire(rules, Deed::kExpireSteps, {std::max(*first, note_.expired), end});
+      })
+      .map([&](bool is_done) { note_.expired = is_done ? end : note_.expired; });
+}
+
 // The note moves on only past steps whose files are gone, so that an interrupted deletion is finished.
 Result<> Visit::thin(const Rules& rules, const TimeOfDay& now) {
   Thinning thinning = decide(rules, now);
@@ -282,23 +357,10 @@ Result<> Visit::thin(const Rules& rules, const TimeOfDay& now) {
   note_.lasting = std::move(thinning.note.lasting);
   report_.is_over &= !thinning.has_more;
   if (thinning.due_unix_ms) come_back_at(*thinning.due_unix_ms, now);
-  // A full store must get its room all the same. A follower then takes the steps for expired.
-  const Result<> marked =
-      thinning.drops.empty() ? Result<>() : mark_dropped(run_->store(), run_->id(), thinning.drops);
-  if (!marked && marked.error().code != Code::kNoSpace) return marked;
-  if (const Result<Removed> dropped = remove_published(*run_, thinning.drops, false); went_well(dropped)) {
-    report_.deleted += dropped->steps;
-    if (went_well(dropped->unrecorded ? fail(*dropped->unrecorded) : Result<>()))
-      note_.dropped = thinning.note.dropped;
-  }
-  if (const StepIndex end = thinning.note.expired; end > note_.expired) {
-    const Result<bool> done =
-        first_unneeded(run_->store(), run_->declaration()).and_then([&](StepIndex first) {
-          return expire(rules, Deed::kExpireSteps, {std::max(first, note_.expired), end});
-        });
-    if (!done) return fail(done.error());
-    if (*done) note_.expired = end;
-  }
+  drop(thinning);
+  if (const StepIndex end = thinning.forgotten; end > 0)
+    report_.has_moved |= went_well(expire(rules, Deed::kExpireSummaries, {end - 1, end}));
+  if (Result<> done = expire_steps(rules, thinning); !done) return done;
   for (const auto& [length, progress] : note_.windows) {
     if (!thinning.is_held || !has_ended(length) ||
         progress.next * steps_in_window(length) > std::max(note_.expired, note_.counted))
@@ -345,16 +407,16 @@ VisitReport Visit::end(const TimeOfDay& now) {
   if (is_deleted_) {
     went_well(remove_remains(*run_));
   } else if (went_well(rules)) {
-    const bool ages = std::ranges::any_of(*rules, [](const Expiry& rule) { return rule.after_seconds > 0; });
-    went_well((ages ? with_a_second_clock(store_, now) : now).and_then([&](const TimeOfDay& time) {
-      if (time.clocks == 0) {
-        went_well(Result<>(
-            fail(Code::kUnavailable,
-                 "its steps expire by age only once a second machine tells the time, which this file system "
-                 "does not: run helpers on two machines, and give `upkeep` their pool file")));
-      }
-      return thin(*rules, time);
-    }));
+    went_well(
+        (goes_by_age(*rules) ? with_a_second_clock(store_, now) : now).and_then([&](const TimeOfDay& time) {
+          if (time.clocks == 0) {
+            went_well(Result<>(fail(
+                Code::kUnavailable,
+                "its steps expire by age only once a second machine tells the time, which this file system "
+                "does not: run helpers on two machines, and give `upkeep` their pool file")));
+          }
+          return thin(*rules, time);
+        }));
   }
   if (undecided_ && report_.problem.empty()) {
     report_.awaits_request = true;

@@ -21,8 +21,9 @@ struct VisitReport {
   std::string problem;
   bool awaits_request = false;    // The only problem is that a person must decide: see OldWindows.
   std::optional<RunId> follower;  // Its derived steps ask for windows, and it may have got more.
+  std::string doubt;              // Why a step is kept although `keep_if` was not found true of it.
   MSGPACK_DEFINE(run, is_over, has_moved, is_open, due_in_ms, windows, deleted, problem, awaits_request,
-                 follower)
+                 follower, doubt)
 };
 
 class Visit {
@@ -57,11 +58,14 @@ class Visit {
   // Whether there will be no more windows of this length.
   [[nodiscard]] bool has_ended(uint32_t length) const;
   Result<StepFacts::Windows> look_up_results(const Step& step, std::span<const OwnField> fields);
+  Result<StepFacts::Content> content_by_condition(const Step& step);
   Result<StepFacts> facts_of(const Step& step);
   [[nodiscard]] Result<Rules> read_rules() const;
   Thinning decide(const Rules& rules, const TimeOfDay& now);
   Result<bool> expire(const Rules& rules, uint8_t kind, const StepRange& steps);
   void come_back_at(int64_t unix_ms, const TimeOfDay& now);
+  void drop(const Thinning& thinning);
+  Result<> expire_steps(const Rules& rules, const Thinning& thinning);
   Result<> thin(const Rules& rules, const TimeOfDay& now);
   Result<> expire_run(const Rules& rules, const TimeOfDay& now);
   Result<> save(const Result<Rules>& rules);

@@ -94,6 +94,9 @@ void Visitor::log(const VisitReport& report) {
   node_.count("upkeep_visits");
   node_.count("windows_published", report.windows);
   node_.count("steps_deleted", report.deleted);
+  if (!report.doubt.empty() && doubted_.insert(report.run).second)
+    spdlog::warn("keep_if of {} could not be evaluated: {}", report.run, report.doubt);
+  if (report.is_over) doubted_.erase(report.run);
   if (report.problem.empty()) {
     problems_.erase(report.run);
     return;

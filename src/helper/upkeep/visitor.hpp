@@ -33,6 +33,7 @@ class Visitor {
   PoolClock clock_{node_};
   std::map<std::string, const Job*> visiting_;   // By note.
   std::map<std::string, std::string> problems_;  // The last that was logged of each run.
+  std::set<std::string> doubted_;                // The runs of which it has logged a doubt.
   std::map<std::string, size_t> windows_;        // How many it spreads for each owner.
   // Only the first is computed, which bounds its memory and its cores. An owner has one, so they take turns.
   std::list<std::string> shares_;

@@ -6,6 +6,7 @@
 #include "common/format/nodal.hpp"
 #include "common/usage/measure.hpp"
 #include "results/reader/describe.hpp"
+#include "results/reader/summaries.hpp"
 #include "results/reader/value_text.hpp"
 
 namespace tp::dashboard {
@@ -38,7 +39,9 @@ Result<Step> find_step(const Reader& reader, const Query& query) {
   if (index >= kMaxSteps) return fail(Code::kInvalid, "index must be a step's position, from 0");
   return find_run(reader, query).and_then([&](const Run& run) {
     return run.numbering().find_number(index).and_then([&](const std::optional<int64_t>& number) {
-      return number ? run.step(*number) : fail(Code::kNotFound, "the step is not published");
+      return number ? run.step(*number).or_else(
+                          [&](const Error& /*gone*/) { return step_or_summary(run, *number); })
+                    : fail(Code::kNotFound, "the step is not published");
     });
   });
 }
@@ -89,7 +92,13 @@ std::string uid_text(const RunId& run) { return std::to_string(static_cast<uint6
 Result<std::string> run_json(const Reader& reader, const Query& query) {
   const Result<Run> run = find_run(reader, query);
   if (!run) return fail(run.error());
-  return list_steps(run->store(), run->info()).map([&](const std::vector<StepState>& present) {
+  return list_steps(run->store(), run->info()).map([&](std::vector<StepState>&& present) {
+    // A dropped step is shown by its summary. If those are damaged, the others are shown all the same.
+    std::ignore = read_summaries(run->store(), run->id(), {0, present.size()}, SummaryParts::kDates,
+                                 [&](const StoredSummary& summary) {
+                                   present[summary.step] = StepState::kThere;
+                                   return Result<>();
+                                 });
     Json json = describe(run->info());
     json["published"] = present.size();
     json["kept"] = kept_ranges(present);

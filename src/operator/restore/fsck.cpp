@@ -5,6 +5,7 @@
 #include "operator/restore/backup.hpp"
 #include "results/reader/check.hpp"
 #include "results/reader/reader.hpp"
+#include "results/reader/summaries.hpp"
 
 namespace tp::restore {
 namespace {
@@ -17,10 +18,9 @@ class Checker {
     const Result<bool> is_deleted = run.deleted();
     if (is_deleted == true) return;
     ++findings_.runs;
-    const Result<> checked =
-        is_deleted.and_then([&](bool /*is_deleted*/) { return check_steps(run); }).and_then([&] {
-          return check_ledger(run);
-        });
+    const Result<> checked = is_deleted.and_then([&](bool /*is_deleted*/) { return check_steps(run); })
+                                 .and_then([&] { return check_ledger(run); })
+                                 .and_then([&] { return check_summaries(run); });
     if (!checked && run.deleted() != true) note(run.id(), {}, checked.error());
   }
 

@@ -8,6 +8,7 @@
 #include "common/store/shards.hpp"
 #include "results/reader/check.hpp"
 #include "results/reader/reader.hpp"
+#include "results/reader/summary_files.hpp"
 
 namespace tp::restore {
 namespace {
@@ -19,9 +20,9 @@ constexpr size_t kFilesAtOnce = 8;  // Each is whole in memory.
 // The files and folders of a run. Those of the first kind are copied as they are.
 constexpr std::array kOfSteps{"steps", "numbers", "attributes", "digests", "late", "paths"};
 constexpr std::array kOfTheRun{"expiry", "expiries", "windows"};
-constexpr std::array kWrittenAnew{"manifests", "epochs",   "ledgers", "claims",      "successors",
-                                  "members",   "tally",    "closed",  "finished",    "deleting",
-                                  "intact",    "replaced", "jobs",    kBesideFolder, "unswept"};
+constexpr std::array kWrittenAnew{
+    "manifests", "epochs",   "ledgers", "claims",   "successors", "members",     "tally",   "closed",
+    "finished",  "deleting", "intact",  "replaced", "jobs",       kBesideFolder, "unswept", kSummariesFolder};
 
 template <class Names>
 bool is_among(const Names& names, std::string_view name) {
@@ -206,6 +207,7 @@ Result<Run> copy_run(const Run& from, Store& store, const RunId& to, const Progr
   // The declaration is first, so that the room which an interrupted copy takes is counted.
   return store.put(layout::declaration(to), {wrap(FileKind::kRunInfo, info)})
       .and_then([&] { return copy_files(from, store, to, *placement, end, progress); })
+      .and_then([&] { return copy_summaries(from.store(), from.id(), store, to, listed->size()); })
       .and_then([&] { return copy_manifests(from, store, to, *placement, *listed); })
       .and_then([&] {
         progress(fmt::format("checking {} steps of {}", listed->size(), to_string(to)));

@@ -36,6 +36,7 @@ Result<> load_index(const Dataset& dataset, size_t position, const Step& step) {
 
 Result<> for_each_step(const Dataset& dataset, const Progress& progress,
                        const std::function<Result<>(size_t, const Step&)>& write) {
+  if (dataset.variables.empty()) return {};  // Its steps may be only summaries.
   std::mutex mutex;
   size_t done = 0;
   return for_each_in_parallel(dataset.steps.size(), steps_at_once(dataset), [&](size_t position) {

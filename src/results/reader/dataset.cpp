@@ -316,6 +316,18 @@ Attributes cf_attributes(const Dataset& dataset, const Variable& variable) {
   return attributes;
 }
 
+Dataset make_dataset_of_tracks(const Run& newest, std::vector<DatasetStep> steps, std::vector<Track> tracks) {
+  Dataset dataset{.name = newest.id().name,
+                  .steps = std::move(steps),
+                  .tracks = std::move(tracks),
+                  .attributes = newest.declaration().attributes};
+  UniqueNames names;
+  name_labels(dataset, names);
+  set_time_scale(dataset);
+  for (Track& track : dataset.tracks) track.name = names.take(track.name);
+  return dataset;
+}
+
 Result<Dataset> make_dataset(const std::vector<TimelinePart>& parts, const std::vector<std::string>& fields) {
   Result<StepSurvey> survey = survey_steps(parts);
   if (!survey) return fail(survey.error());

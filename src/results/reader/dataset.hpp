@@ -21,7 +21,7 @@ struct Axis {
   bool even = true;
 };
 
-// An axis's size, origin or spacing in each step, where whole steps differ in that.
+// An axis's size, origin or spacing in each step, where whole steps differ in that. Or a figure of summaries.
 struct Track {
   std::string name;
   bool is_whole = false;  // Its values are integers.
@@ -100,6 +100,9 @@ struct Dataset {
 // every step's manifest. kNotFound for an unknown field, and kInvalid if two runs disagree on a field's type,
 // grid or meaning. A field that changes so within the only run is left out with a remark, unless it is named.
 Result<Dataset> make_dataset(const std::vector<TimelinePart>& parts, const std::vector<std::string>& fields);
+
+// One that has only these values for each step. A track's name takes underscores at its end until it differs.
+Dataset make_dataset_of_tracks(const Run& newest, std::vector<DatasetStep> steps, std::vector<Track> tracks);
 
 // For formats that give one set of attributes to all of a field's steps. kInvalid if two steps differ in
 // those by which xarray decodes its values.

@@ -6,6 +6,7 @@
 #include "common/store/keys.hpp"
 #include "common/store/step_numbers.hpp"
 #include "common/store/upkeep_files.hpp"
+#include "results/reader/summary_files.hpp"
 
 namespace tp {
 namespace {
@@ -38,6 +39,10 @@ Result<std::optional<Removed>> carry_out(Store& store, const Deed& deed) {
   const Run run = borrow_run(store, *info);
   if (deed.kind == Deed::kExpireSteps) return remove_published(run, {&deed.steps, 1}, true);
   if (deed.kind == Deed::kExpireRun) return remove_run(run);
+  if (deed.kind == Deed::kExpireSummaries) {
+    return forget_summaries(run.store(), run.id(), deed.steps.to, Rewriting::kIfHalfIsFreed)
+        .map([](uint64_t bytes) { return Removed{.bytes = bytes}; });
+  }
   const Result<Buffer> manifest =
       run.store().read_all(layout::step_file(run.id(), deed.steps.from, deed.manifest));
   if (!manifest && manifest.error().code == Code::kNotFound) return std::nullopt;  // A rival's has won.
@@ -79,8 +84,8 @@ Result<std::vector<Deed>> settle_deeds(Store& store, const std::string& prefix,
 Result<Deed> decode_deed(ByteSpan bytes) {
   Result<Deed> deed = unwrap<Deed>(FileKind::kDeed, bytes);
   if (!deed) return deed;
-  const bool is_sound = (deed->kind < Deed::kAddWindow ||
-                         (deed->kind == Deed::kAddWindow && layout::is_file_name(deed->manifest))) &&
+  const bool is_sound = deed->kind <= Deed::kExpireSummaries &&
+                        (deed->kind != Deed::kAddWindow || layout::is_file_name(deed->manifest)) &&
                         deed->steps.from <= deed->steps.to && deed->steps.to <= kMaxSteps;
   return is_sound ? deed : fail(Code::kCorrupt, "it is no deed that this Tidepool knows");
 }

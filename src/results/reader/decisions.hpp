@@ -13,7 +13,7 @@
 namespace tp {
 
 struct Deed {
-  enum Kind : uint8_t { kExpireSteps = 0, kExpireRun = 1, kAddWindow = 2 };
+  enum Kind : uint8_t { kExpireSteps = 0, kExpireRun = 1, kAddWindow = 2, kExpireSummaries = 3 };
 
   uint8_t kind = kExpireSteps;
   RunId run;

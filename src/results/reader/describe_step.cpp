@@ -9,6 +9,7 @@ Json describe_labels(const Step& step) {
   Json json{{"name", id.name}, {"run", id.run}, {"step", step.number()}};
   json.update(describe(step.manifest().label));
   json["published_unix_ms"] = step.manifest().published_unix_ms;
+  json["kept"] = step.has_values();
   json["fields"] = Json::object();
   return json;
 }

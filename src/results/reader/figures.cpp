@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <limits>
+#include <nlohmann/json.hpp>
 
 namespace tp {
 
@@ -30,6 +31,13 @@ Stats statistics_of(const FieldResult& field) {
   for (size_t part = 0; part < shown.parts.size(); ++part)
     take_extremes(shown.parts[part], field.stats.parts[part]);
   return shown;
+}
+
+std::optional<uint64_t> count_of_features(const FieldResult& field) {
+  const nlohmann::json analyses = nlohmann::json::parse(field.analysis_json, nullptr, false);
+  const nlohmann::json::json_pointer count("/features/count");
+  if (!analyses.contains(count) || !analyses[count].is_number_unsigned()) return std::nullopt;
+  return analyses[count].get<uint64_t>();
 }
 
 double variance(const Stats& stats) {

@@ -11,6 +11,9 @@ uint64_t stored_bytes(const FieldResult& field);
 // What users are shown: the recount if there is one, with the extremes of the raw values.
 Stats statistics_of(const FieldResult& field);
 
+// Nothing unless the field asks for features, and they were found without an error.
+std::optional<uint64_t> count_of_features(const FieldResult& field);
+
 // Of the population, as NumPy's default is. NaN if no cell is valid.
 double variance(const Stats& stats);
 

@@ -12,6 +12,7 @@
 #include "common/store/upkeep_files.hpp"
 #include "common/store/window_receipts.hpp"
 #include "results/reader/published.hpp"
+#include "results/reader/summary_files.hpp"
 
 namespace tp {
 namespace {
@@ -242,6 +243,13 @@ Result<> remove(const Run& run, const std::vector<StepState>& listed, const Step
   return remove_intact_mark(run);  // Another deletion may have put it back meanwhile.
 }
 
+// They come first, since they may be all that there is to free in a full store.
+Result<> remove_summaries(const Run& run, StepIndex end, Removed& removed) {
+  const Result<uint64_t> freed = forget_summaries(run.store(), run.id(), end, Rewriting::kAlways);
+  removed.bytes += freed.value_or(0);
+  return freed ? Result<>() : fail(freed.error());
+}
+
 // Those of its numbered files.
 Result<std::vector<std::string>> folders_of_remains(const Run& run) {
   return receipt_folders(run.store(), run.id()).map([&](std::vector<std::string>&& folders) {
@@ -332,9 +340,12 @@ Result<Removed> remove_steps(const Run& run, int64_t before, StepIndex published
   if (!kept) return fail(kept.error());
   const StepRange steps{*unneeded, std::min<StepIndex>({*kept, listed->size(), published})};
   Removed removed{.kept_first = steps.to > 0 && steps.from > 0};
-  return remove(run, *listed, steps, removed, Resends::kAreAnswered).and_then([&] {
-    return with_attributes_pruned(run, {&steps, 1}, with_unswept_marked(run, removed));
-  });
+  const Result<> forgotten = remove_summaries(run, steps.to, removed);
+  return remove(run, *listed, steps, removed, Resends::kAreAnswered)
+      .and_then([&] { return forgotten ? forgotten : remove_summaries(run, steps.to, removed); })
+      .and_then([&] {
+        return with_attributes_pruned(run, {&steps, 1}, with_unswept_marked(run, removed));
+      });
 }
 
 Result<Removed> remove_published(const Run& run, std::span<const StepRange> steps, bool are_oldest) {
@@ -351,6 +362,7 @@ Result<Removed> remove_stored_so_far(const Run& run) {
   const Result<StepIndex> unneeded = first_unneeded(run.store(), run.declaration());
   if (!unneeded) return fail(unneeded.error());
   const StepRange steps{*unneeded, UINT64_MAX};
+  std::ignore = remove_summaries(run, listed->size(), removed);  // The last call sees to that.
   return remove(run, *listed, steps, removed).map([&] { return removed; });
 }
 
@@ -373,6 +385,7 @@ Result<Removed> remove_run(const Run& run) {
   const Result<StepIndex> unneeded = first_unneeded(run.store(), run.declaration());
   if (!unneeded) return fail(unneeded.error());
   const StepIndex first = *unneeded;
+  std::ignore = remove_summaries(run, listed->size(), removed);  // remove_remains() sees to that.
   Result<> done = remove(run, *listed, {first, UINT64_MAX}, removed);
   if (done && removed.unrecorded) {
     return fail(Code::kUnavailable,
@@ -407,7 +420,7 @@ Result<bool> has_remains(const Run& run) {
     });
     if (has != false) return has;
   }
-  return false;
+  return has_summary_files(run.store(), run.id());
 }
 
 Result<Removed> remove_remains(const Run& run) {
@@ -419,6 +432,8 @@ Result<Removed> remove_remains(const Run& run) {
   for (const std::string& folder : *folders) {
     if (done) done = remove_numbered(run, folder, removed);
   }
+  if (done)
+    done = remove_summary_files(run.store(), run.id()).map([&](uint64_t bytes) { removed.bytes += bytes; });
   if (done) std::ignore = abridge_declaration(run);  // The run is deleted either way.
   // It may have been this run's. Helpers put back what others need.
   if (done) std::ignore = drop_step_ballast(run.store());

@@ -22,12 +22,12 @@ struct Removed {
 };
 
 // Deletes the published steps whose numbers are below `before`, except a first step that holds static
-// fields, and those after the first `published`. Safe while the run goes on.
+// fields, and those after the first `published`. Their summaries go too. Safe while the run goes on.
 Result<Removed> remove_steps(const Run& run, int64_t before, StepIndex published = kMaxSteps);
 
-// The same for steps that are known to be published, by their indexes. It lists no other step, so it suits
-// callers that delete a few at a time. A first step with static fields must not be among them. If no older
-// step is left, it works in a store that takes no write too.
+// The same for steps that are known to be published, by their indexes, and their summaries stay. It lists no
+// other step, so it suits callers that delete a few at a time. A first step with static fields must not be
+// among them. If no older step is left, it works in a store that takes no write too.
 Result<Removed> remove_published(const Run& run, std::span<const StepRange> steps, bool are_oldest);
 
 // Deletes every step, published or not, and hides the run. Its declaration, tombstones and marks stay, so

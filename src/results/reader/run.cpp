@@ -161,6 +161,13 @@ Result<Step> Run::listed_step(int64_t number) const {
   });
 }
 
+Result<Step> Run::step_without_values(Manifest bare, Step::ReadAttachments attachments) const {
+  return manifest_of_static_fields().map([&](const SharedManifest& first) {
+    const auto own = std::make_shared<const Manifest>(std::move(bare));
+    return Step(store_, info_, StepFields(info_, own, first), attributes_, std::move(attachments));
+  });
+}
+
 Result<Run::SharedManifest> Run::manifest(StepIndex index) const {
   const Result<int64_t> known = numbering_->number_of(index);
   if (!known) return fail(known.error());

@@ -54,6 +54,8 @@ class Run {
 
   // Of a step that steps() has just given. It spares a request, and a deletion since may show only in a read.
   [[nodiscard]] Result<Step> listed_step(int64_t number) const;
+  // For open_summary().
+  [[nodiscard]] Result<Step> step_without_values(Manifest bare, Step::ReadAttachments attachments) const;
 
   // True once the run takes no more blocks.
   [[nodiscard]] Result<bool> closed() const;

@@ -12,18 +12,19 @@
 namespace tp {
 
 Step::Step(std::shared_ptr<Store> store, std::shared_ptr<const RunInfo> info, StepFields fields,
-           std::shared_ptr<AttributeHistory> attributes)
+           std::shared_ptr<AttributeHistory> attributes, ReadAttachments of_summary)
     : store_(std::move(store)),
       info_(std::move(info)),
       fields_(std::make_shared<const StepFields>(std::move(fields))),
-      attributes_(std::move(attributes)) {}
+      attributes_(std::move(attributes)),
+      of_summary_(std::move(of_summary)) {}
 
 int64_t Step::number_of(const Manifest& manifest) const {
   return manifest.whole ? manifest.whole->number : declaration().step_number(manifest.step);
 }
 
 Result<Step> Step::with_attributes() const {
-  if (!manifest().whole) return *this;
+  if (!manifest().whole || !has_values()) return *this;
   const Result<StepAttributes> attributes = attributes_->at(manifest().step);
   if (attributes) return Step(store_, info_, fields_->with(*attributes), attributes_);
   if (attributes.error().code != Code::kCorrupt) return fail(attributes.error());
@@ -83,6 +84,10 @@ Result<std::string> Step::text(std::string_view name) const {
 
 Result<> Step::read(const FieldResult& field, const Selection& cells, std::span<std::byte> values,
                     unsigned threads) const {
+  if (is_dropped(field)) {
+    return fail(Code::kNotFound, "step {} of {} has been dropped, and only its summary is kept", number(),
+                to_string(declaration().id));
+  }
   if (spec(field).unstored) {
     return fail(Code::kNotFound, "only the analyses of '{}' are kept, since it is derived with store=False",
                 spec(field).name);
@@ -118,12 +123,24 @@ Result<Buffer> Step::attachment(const FieldResult& field, std::string_view name)
     return fail(Code::kNotFound, "field '{}' has no attachment '{}' in step {}", spec(field).name, name,
                 number());
   }
+  if (is_dropped(field)) {
+    return of_summary_().and_then([&](const Buffer& all) -> Result<Buffer> {
+      if (found->offset <= all.size() && found->size <= all.size() - found->offset)
+        return all.slice(found->offset, found->size);
+      return fail(Code::kCorrupt, "the summary of step {} lacks attachment '{}'", number(), name);
+    });
+  }
   Result<Buffer> bytes = store_->read(key_of(field, found->file), found->offset, found->size);
   if (!bytes) return fail(explain(field, bytes.error()));
   if (bytes->size() != found->size || checksum(bytes->span()) != found->checksum) {
     return fail(Code::kCorrupt, "attachment '{}' in {} is damaged", name, key_of(field, found->file));
   }
   return bytes;
+}
+
+// A static field is in the run's first step, which stays.
+bool Step::is_dropped(const FieldResult& field) const {
+  return !has_values() && fields_->entry(field.field).manifest == &manifest();
 }
 
 std::string Step::key_of(const FieldResult& field, uint32_t file) const {

@@ -13,8 +13,15 @@ constexpr size_t kStepsAtOnce = 64;
 
 class Step {
  public:
+  // Gives all attachments of a summary, end to end. Blocks.
+  using ReadAttachments = std::function<Result<Buffer>()>;
+
+  // With `of_summary`, the step has been dropped and this is its summary.
   Step(std::shared_ptr<Store> store, std::shared_ptr<const RunInfo> info, StepFields fields,
-       std::shared_ptr<AttributeHistory> attributes);
+       std::shared_ptr<AttributeHistory> attributes, ReadAttachments of_summary = nullptr);
+
+  // False for a summary, which has no boxes, and no attributes but those of the declaration.
+  [[nodiscard]] bool has_values() const { return !of_summary_; }
 
   // The run's. That of a whole step also has the step's own fields, each on its coarsest level. A column, a
   // scalar or a text is a field of one axis.
@@ -59,6 +66,7 @@ class Step {
 
  private:
   [[nodiscard]] int64_t number_of(const Manifest& manifest) const;
+  [[nodiscard]] bool is_dropped(const FieldResult& field) const;
   [[nodiscard]] std::string key_of(const FieldResult& field, uint32_t file) const;
   [[nodiscard]] Error explain(const Manifest& holder, const Error& error) const;
   [[nodiscard]] Error explain(const FieldResult& field, const Error& error) const {
@@ -69,6 +77,7 @@ class Step {
   std::shared_ptr<const RunInfo> info_;
   std::shared_ptr<const StepFields> fields_;
   std::shared_ptr<AttributeHistory> attributes_;
+  ReadAttachments of_summary_;
 };
 
 }  // namespace tp

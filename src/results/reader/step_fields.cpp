@@ -106,6 +106,11 @@ void StepFields::list_whole_step(const Declaration& run) {
   link_what_fits(declaration.fields, entries_);
   declaration_ = std::make_shared<const Declaration>(std::move(declaration));
   loaded_ = std::make_shared<std::map<uint32_t, FieldResult>>();
+  // A summary has its results at hand.
+  for (uint32_t id = 0; !own_->fields.empty() && id < entries_.size(); ++id) {
+    if (entries_[id].manifest != own_.get()) continue;
+    loaded_->emplace(id, own_->fields[entries_[id].position]).first->second.field = id;
+  }
 }
 
 const FieldSpec& StepFields::spec(uint32_t id) const {

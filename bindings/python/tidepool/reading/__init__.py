@@ -5,6 +5,7 @@ from .probe import Probe
 from .run import Run
 from .step import Step
 from .store import Results, results
+from .summary import Summary
 from .timeline import Timeline
 
-__all__ = ["FieldArray", "FieldInfo", "Probe", "Results", "Run", "Step", "Timeline", "results"]
+__all__ = ["FieldArray", "FieldInfo", "Probe", "Results", "Run", "Step", "Summary", "Timeline", "results"]

@@ -55,11 +55,13 @@ _runs = _bind("runs", _P, c_char_p, _P, _P)
 _timeline = _bind("timeline", _P, c_char_p, _P, _P, _P)
 _timeline_source = _bind("timeline_source", _P, c_char_p, c_int64, _P)
 _dataset_json = _bind("dataset_json", _P, c_char_p, c_char_p, c_int, _P)
+_summaries_dataset_json = _bind("summaries_dataset_json", _P, c_char_p, c_char_p, c_int, _P)
 _run_open = _bind("run_open", _P, c_char_p, c_char_p, _P)
 _wait = _bind("wait", _P, c_char_p, c_uint32, _P)
 _lookout_open = _bind("lookout_open", _P, c_char_p, _P)
 _lookout_wait = _bind("lookout_wait", _P, _P, c_int64, c_uint32, _P)
 _run_json = _bind("run_json", _P, _P)
+_run_summaries = _bind("run_summaries_json", _P, c_char_p, _P)
 _run_steps = _bind("run_steps", _P, _P, _P)
 _run_ended = _bind("run_ended", _P, _P)
 _run_state = _bind("run_state", _P, _P)
@@ -70,6 +72,7 @@ _run_last = _bind("run_last_published", _P, _P)
 _run_statistics = _bind("run_statistics", _P, c_char_p, c_int, _P, c_size_t, _P)
 _run_series = _bind("run_series", _P, c_char_p, c_int, _P, c_size_t, _P, _P, c_size_t, _P)
 _step_open = _bind("step_open", _P, c_int64, _P)
+_summary_open = _bind("summary_open", _P, c_int64, _P)
 _step_level = _bind("step_level", _P, c_uint32, _P)
 _step_outline = _bind("step_outline_json", _P, _P)
 _step_attributes = _bind("step_attributes_json", _P, _P)
@@ -192,8 +195,9 @@ class StoreHandle:
         return {step: run.decode() for step, run in zip(steps, runs)}
 
     @_asks_store
-    def dataset(self, name: str, run: str | None, timeline: bool) -> Any:
-        return _json(_dataset_json, self.pointer, name, run, timeline)
+    def dataset(self, name: str, run: str | None, timeline: bool, summaries: bool = False) -> Any:
+        return _json(_summaries_dataset_json if summaries else _dataset_json, self.pointer, name, run,
+                     timeline)
 
 
 class RunHandle:
@@ -230,6 +234,10 @@ class RunHandle:
     @_asks_store
     def steps(self) -> list[int]:
         return list(_arrays([c_int64], _run_steps, self.pointer)[0])
+
+    @_asks_store
+    def summaries(self, field: str) -> Any:
+        return _json(_run_summaries, self.pointer, field)
 
     @_asks_store
     def ended(self) -> bool:
@@ -286,15 +294,17 @@ class Lookout:
 
 class StepHandle:
     @_asks_store
-    def __init__(self, run: RunHandle, number: int):
+    def __init__(self, run: RunHandle, number: int, or_summary: bool = False):
         if number not in STEP_NUMBERS:
             raise Missing(f"step {number} is not published")
         self.run = run
         self.number = number
-        self.pointer = _handle(self, _step_close, _step_open, run.pointer, number)
+        self._or_summary = or_summary
+        opening = _summary_open if or_summary else _step_open
+        self.pointer = _handle(self, _step_close, opening, run.pointer, number)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return StepHandle, (self.run, self.number)
+        return StepHandle, (self.run, self.number, self._or_summary)
 
     @functools.cached_property
     def outline(self) -> Any:

@@ -13,6 +13,7 @@ from ._series import Series, looks
 from .field import FieldInfo
 from .probe import Source
 from .step import Step
+from .summary import Summary, summaries
 
 
 class Run(Series):
@@ -52,6 +53,18 @@ class Run(Series):
 
     def __getitem__(self, number: int) -> Step:
         return Step(StepHandle(self._handle, step_number(number)))
+
+    def summary(self, number: int) -> Summary:
+        """What `analysis` gives for this step, also once the pool has dropped its values."""
+        return Summary(self._handle, step_number(number))
+
+    def summaries(self, field: str) -> dict[str, Any]:
+        """A field's figures in every step that has it, dropped ones too.
+
+        It has the arrays "step", "time", "kept", "count", "min", "max", "mean", "variance", "nan_count",
+        "inf_count" and "features". "plugins" has a list of each plug-in's results.
+        """
+        return summaries(self._handle, field)
 
     def wait(self, step: int | None = None, timeout: float | None = None, *,
              skip_deleted: bool = False) -> Step:

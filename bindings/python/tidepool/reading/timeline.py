@@ -11,6 +11,7 @@ from ._native import STEP_NUMBERS, Lookout, Missing, RunHandle, StepHandle, Stor
 from ._series import Series, looks
 from .probe import Source
 from .step import Step
+from .summary import Summary
 
 
 class _Watch:
@@ -151,11 +152,18 @@ class Timeline(Series):
         """The `Run.state()` of the newest run."""
         return RunHandle(self._store, self.name, None).state()
 
-    def __getitem__(self, number: int) -> Step:
+    def _source(self, number: int) -> Source:
         number = step_number(number)
         if number not in STEP_NUMBERS:
             raise Missing(f"step {number} is not in the timeline of {self.name!r}")
-        return Step(StepHandle(RunHandle(self._store, self.name, source_of=number), number))
+        return RunHandle(self._store, self.name, source_of=number), number
+
+    def __getitem__(self, number: int) -> Step:
+        return Step(StepHandle(*self._source(number)))
+
+    def summary(self, number: int) -> Summary:
+        """The `Run.summary()` of the run that gives the timeline this step."""
+        return Summary(*self._source(number))
 
     def follow(self, start: int | None = None, timeout: float | None = None, *,
                until_idle: bool = False, skip_deleted: bool = False) -> Iterator[Step]:

@@ -10,7 +10,7 @@ let source;  // The run that is chosen in the table.
 let made = [];  // The runs that the pool has made from it, such as its windows.
 let run;  // One of those, whose steps are on show.
 let listed = {};  // Whose steps the controls offer.
-let kept = [];  // The first and last index of each stretch of steps that are not deleted.
+let kept = [];  // The first and last index of each stretch of steps that are there, or have a summary.
 let isListingDue = false;
 let shown = "";
 let loading = null;  // The AbortController of the load that is under way.
@@ -71,7 +71,8 @@ function componentName({ dtype, components }, i) {
 // Figures over all the components together would be those of no quantity.
 function summaries(result) {
   const { analysis } = result;
-  const stored = fact("Stored", `${bytes(result.stored_bytes)}, ${ratio(result.raw_bytes, result.stored_bytes)}`);
+  const stored = fact("Stored", result.stored_bytes === 0 ? "No values, only the analyses"
+    : `${bytes(result.stored_bytes)}, ${ratio(result.raw_bytes, result.stored_bytes)}`);
   if (!analysis.magnitude) return [statistics(analysis, result, stored)];
   return [heading("Magnitude"), statistics({ ...analysis, ...analysis.magnitude }, result, stored),
     ...analysis.components.flatMap((part, i) => [heading(componentName(result, i)), statistics(part, result)])];

@@ -184,7 +184,9 @@ class HeaderWriter {
     attributes["simulation"] = {.text = dataset_.name};
     std::vector<std::string> labels{dataset_.step_name, dataset_.time_name, dataset_.cycle_name};
     std::erase_if(labels, [&](const std::string& label) { return label.empty() || label == record_name(); });
-    for (const Track& track : dataset_.tracks) labels.push_back(track.name);
+    for (const Track& track : dataset_.tracks) {
+      if (!dataset_.variables.empty()) labels.push_back(track.name);  // Otherwise they are the data.
+    }
     for (const Variable& variable : dataset_.variables) {
       std::ranges::copy_if(dataset_.coordinates_in(variable.field.attributes), std::back_inserter(labels),
                            std::bind_front(&HeaderWriter::is_moving_grid, this));
