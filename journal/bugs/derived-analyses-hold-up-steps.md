@@ -4,6 +4,6 @@
 
 **Cause.** A visitor uses the assembler's `Analyst`, whose permits go by the plug-in and the run, in order of arrival. By reading, features and pictures share theirs likewise.
 
-**Still open.** Derived steps need permits of their own, and a word in `MapShare` that says so.
+**Fix.** Derived steps have permits of their own, and run on the threads of upkeep. The run's name in `MapShare` tells them apart.
 
 **Test.** `test_no_step_waits_for_the_analyses_of_derived_fields`.

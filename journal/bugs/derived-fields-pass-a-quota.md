@@ -4,6 +4,7 @@
 
 **Cause.** Windows are never refused, since steps may have to wait for them before they can be deleted. Derived steps are windows, but their size has no tie to that of the stored steps.
 
-**Still open.** They could wait at some multiple of the quota. Expiry waits for them, so the user would then have to delete by hand. They do leave the store's [last room](../../docs/users.md#the-last-room) to others, as windows do.
+**Fix.** A derived step may take what is left of twice the quota, or what its source has stored if that is more. Otherwise it is published with a text that says so, and its source stays.
+Waiting for room lost: expiry waits for derived steps, so the user would have had to delete by hand. The shares that were under way are stored for a moment, and then tidied away.
 
 **Test.** `test_derived_fields_stay_near_their_owner_s_quota`.

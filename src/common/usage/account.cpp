@@ -183,6 +183,13 @@ void Allowances::note_uncounted(const std::string& user) {
   if (std::optional<Allowance>& allowance = users_[user].allowance) allowance->part_bytes = UINT64_MAX;
 }
 
+uint64_t Allowances::room_to_derive(const std::string& user) const {
+  const Known* known = with_quota(user);
+  if (known == nullptr) return UINT64_MAX;
+  const uint64_t most = 2 * std::min(*known->allowance->quota_bytes, UINT64_MAX / 2);
+  return most - std::min(most, known->allowance->used_bytes + known->taken_bytes);
+}
+
 Result<> Allowances::check_quota(const std::string& user) const {
   const Known* known = with_quota(user);
   if (known == nullptr) return {};

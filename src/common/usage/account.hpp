@@ -133,6 +133,9 @@ class Allowances {
   [[nodiscard]] Result<> check_block(const std::string& user, RunUid run, StepIndex step) const;
   [[nodiscard]] Result<> check_declaration(const std::string& user, uint64_t bytes) const;
   [[nodiscard]] Result<> check_manifests(const std::string& user, uint64_t bytes) const;
+  // What the pool may still derive from the user's steps. That passes the quota by as much again, since steps
+  // may have to wait for it before they can be deleted.
+  [[nodiscard]] uint64_t room_to_derive(const std::string& user) const;
   // Of the store. Nothing if that is not known yet.
   [[nodiscard]] std::optional<uint64_t> leaves_free(const std::string& user) const;
   // What the user's steps must leave until they are next. 0 while the store has room.

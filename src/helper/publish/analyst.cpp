@@ -27,7 +27,12 @@ constexpr size_t kFirstPluginShares = 3;                // Until one has shown t
 constexpr size_t kFramingOfPartials = size_t{1} << 20;  // More than all of a step's have.
 constexpr Duration kLeastLateShare = 1s;
 
-Lane lane_for(const FieldSpec& pass) { return pass.plugins.empty() ? Lane::kAnalysis : Lane::kPlugin; }
+bool is_derived(const RunId& run) { return is_name_of_windows(run.name); }
+
+Lane lane_for(const FieldSpec& pass, const RunId& run) {
+  if (!pass.plugins.empty()) return Lane::kPlugin;
+  return is_derived(run) ? Lane::kUpkeep : Lane::kAnalysis;
+}
 
 // A pass's shares on their way to helpers and back.
 class Mappings {
@@ -106,7 +111,10 @@ Task<> give_up_later(Loop& loop, Semaphore::Permit& permit) {
 }  // namespace
 
 Analyst::Analyst(Node& node, AnalysisOptions options)
-    : node_(node), options_(std::move(options)), plugin_starts_(node.loop, kQuickPluginCallsAtOnce) {
+    : node_(node),
+      options_(std::move(options)),
+      plugin_starts_(node.loop, kQuickPluginCallsAtOnce),
+      derived_plugin_starts_(node.loop, kThreadsOfARun) {
   node_.rpc.serve<MapShare>(Access::kPoolKey, [this](MapShare request, const Caller& caller) {
     scope_.spawn(answer(std::move(request), caller));
   });
@@ -116,14 +124,18 @@ Analyst::Analyst(Node& node, AnalysisOptions options)
   });
 }
 
-std::shared_ptr<Analyst::Queues> Analyst::queues_for(const FieldSpec& pass, const std::optional<RunId>& run) {
+std::shared_ptr<Analyst::Queues> Analyst::queues_for(const FieldSpec& pass, const RunId& run,
+                                                     bool are_shared) {
   std::erase_if(queues_, [](const auto& item) { return item.second.expired(); });
-  std::weak_ptr<Queues>& known = queues_[{pass.plugins, run}];
+  std::weak_ptr<Queues>& known =
+      queues_[{pass.plugins, is_derived(run), are_shared ? std::nullopt : std::optional(run)}];
   if (!known.expired()) return known.lock();
+  // All derived runs together get what one other run does, which bounds the memory that they add.
+  const bool is_part = !are_shared || is_derived(run);
   auto queues =
-      std::make_shared<Queues>(Semaphore(node_.loop, run ? kMergesOfARun : kMergesAtOnce),
-                               Semaphore(node_.loop, run ? kThreadsOfARun : kThreadsAtOnce),
-                               Semaphore(node_.loop, run ? kSmallMergeBytesOfARun : kSmallMergeBytes));
+      std::make_shared<Queues>(Semaphore(node_.loop, is_part ? kMergesOfARun : kMergesAtOnce),
+                               Semaphore(node_.loop, is_part ? kThreadsOfARun : kThreadsAtOnce),
+                               Semaphore(node_.loop, is_part ? kSmallMergeBytesOfARun : kSmallMergeBytes));
   known = queues;
   return queues;
 }
@@ -131,8 +143,8 @@ std::shared_ptr<Analyst::Queues> Analyst::queues_for(const FieldSpec& pass, cons
 Task<std::shared_ptr<void>> Analyst::take_permit(Semaphore Queues::*kind, const FieldSpec& pass,
                                                  const RunId& run, size_t weight) {
   const auto permits = std::make_shared<std::vector<std::pair<std::shared_ptr<Queues>, Semaphore::Permit>>>();
-  permits->emplace_back().first = queues_for(pass, run);
-  permits->emplace_back().first = queues_for(pass, std::nullopt);
+  permits->emplace_back().first = queues_for(pass, run, false);
+  permits->emplace_back().first = queues_for(pass, run, true);
   for (auto& permit : *permits) {
     Semaphore& queue = (*permit.first).*kind;
     permit.second = co_await queue.take(weight);
@@ -144,7 +156,8 @@ Task<std::shared_ptr<void>> Analyst::take_thread(const FieldSpec& pass, const Ru
   const auto permits = std::make_shared<ThreadPermits>();
   permits->own = co_await take_permit(&Queues::threads, pass, run);
   if (pass.plugins.empty()) co_return permits;
-  permits->start = co_await plugin_starts_.take();
+  Semaphore& starts = is_derived(run) ? derived_plugin_starts_ : plugin_starts_;
+  permits->start = co_await starts.take();
   permits->timer.spawn(give_up_later(node_.loop, permits->start));
   co_return permits;
 }
@@ -153,7 +166,7 @@ Task<> Analyst::answer(MapShare request, Caller caller) {
   const bool is_plugin = !request.share.field.plugins.empty();
   const auto progress = mapping_[request.number] = std::make_shared<MapProgress>();
   const Inbox<Result<ShareOutcome>> mapped(node_.loop);
-  if (!is_plugin) progress->core = core_;
+  if (!is_plugin) progress->core = is_derived(request.run) ? derived_core_ : core_;
   scope_.spawn(map_in_turn(request.run, std::move(request.share), progress, mapped));
   std::optional<Result<ShareOutcome>> partial;
   while (!partial && !progress->cancelled) {
@@ -168,7 +181,7 @@ Task<> Analyst::answer(MapShare request, Caller caller) {
 Task<> Analyst::map_in_turn(RunId run, AnalysisShare share, std::shared_ptr<MapProgress> progress,
                             Inbox<Result<ShareOutcome>> done) {
   const std::shared_ptr<void> thread = co_await take_thread(share.field, run);
-  const Lane lane = lane_for(share.field);
+  const Lane lane = lane_for(share.field, run);
   Result<ShareOutcome> partial =
       co_await node_.in_store(lane, map_share, std::move(share), options_, progress);
   // The assembler takes an error for silence, and would then ask the whole pool in turn.
@@ -266,17 +279,18 @@ Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, co
     AnalysisShare merge{.field = pass, .stats = field.stats, .is_last_try = is_last_try};
     co_return co_await run_plugin(declaration.id, shares, std::move(merge));
   }
+  const Lane lane = lane_for(pass, declaration.id);
   const auto merger = std::make_shared<AnalysisMerger>(pass, field.stats, options_);
   for (Mappings mappings(node_, declaration.id, shares, nullptr); !mappings.is_over();) {
     Result<Mapping::Mapped> mapped = co_await mappings.next();
     if (!mapped) co_return give_up_if_refused(pass, field.stats, mapped.error());
     const Result<bool> going_on =
-        co_await node_.in_store(Lane::kAnalysis, merge_partial, merger, std::move(mapped->outcome.bytes));
+        co_await node_.in_store(lane, merge_partial, merger, std::move(mapped->outcome.bytes));
     if (!going_on) co_return fail(going_on.error());
     if (!*going_on) break;
   }
   const std::shared_ptr<void> thread = co_await take_thread(pass, declaration.id);
-  co_return co_await node_.in_store(Lane::kAnalysis, finish_merge, merger);
+  co_return co_await node_.in_store(lane, finish_merge, merger);
 }
 
 // The merge needs the same build as the shares, so it is left to the helper that mapped the first.

@@ -19,16 +19,17 @@ class Analyst {
  private:
   // Each plug-in has its own permits, and so have the built-in analyses. One that hangs holds up only its
   // users. A run gets only a part of those permits, so one whose reads are slow holds up no other.
+  // Derived steps have permits apart from all those, so that no step waits for them to be published.
   struct Queues {
     Semaphore merges;
     Semaphore threads;
     Semaphore small_merge_bytes;
   };
-  using QueueName = std::pair<std::vector<std::string>, std::optional<RunId>>;
+  using QueueName = std::tuple<std::vector<std::string>, bool, std::optional<RunId>>;
   struct FieldWork;
 
-  // Those of one run, or those that all runs share.
-  [[nodiscard]] std::shared_ptr<Queues> queues_for(const FieldSpec& pass, const std::optional<RunId>& run);
+  // Those of the run, or those that it shares with all of its kind.
+  [[nodiscard]] std::shared_ptr<Queues> queues_for(const FieldSpec& pass, const RunId& run, bool are_shared);
   // Both permits, for as long as the result is kept.
   Task<std::shared_ptr<void>> take_permit(Semaphore Queues::*kind, const FieldSpec& pass, const RunId& run,
                                           size_t weight = 1);
@@ -50,8 +51,10 @@ class Analyst {
   Node& node_;
   AnalysisOptions options_;
   Semaphore plugin_starts_;
+  Semaphore derived_plugin_starts_;
   std::map<QueueName, std::weak_ptr<Queues>> queues_;
   std::shared_ptr<std::mutex> core_ = std::make_shared<std::mutex>();
+  std::shared_ptr<std::mutex> derived_core_ = std::make_shared<std::mutex>();
   std::map<uint64_t, std::shared_ptr<MapProgress>> mapping_;  // For assemblers, by MapShare::number.
   uint64_t last_file_ = 0;
   Scope scope_;

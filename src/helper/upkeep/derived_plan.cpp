@@ -8,6 +8,7 @@
 #include "common/expression/evaluator.hpp"
 #include "common/format/axes.hpp"
 #include "common/format/chunks.hpp"
+#include "results/reader/figures.hpp"
 
 namespace tp::upkeep {
 namespace {
@@ -213,6 +214,9 @@ Result<> plan_derived(const Step& step, WindowPlan& plan) {
   const std::vector<Derivation>& derivations = step.declaration().derived;
   plan.label = step.manifest().label;
   plan.attributes[""] = step.declaration().attributes;
+  for (const FieldResult& field : step.manifest().fields) plan.source_bytes += stored_bytes(field);
+  for (size_t at = 0; step.manifest().whole && at < step.manifest().whole->fields.size(); ++at)
+    plan.source_bytes += step.manifest().whole->fields[at].stored_bytes;
   std::vector<Group> groups;
   for (uint32_t at = 0; at < derivations.size(); ++at) {
     const Result<FittedFormula> fitted = fit_to_step(derivations[at], step);

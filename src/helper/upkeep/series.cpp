@@ -79,9 +79,12 @@ Result<uint64_t> count_if_renamed(Store& store, const Run& source, const Declara
   });
 }
 
-// Values that were stored only to be analysed may lie on shards that the manifest does not name.
+// Values that were stored only to be analysed, or were given up for a problem, may lie on shards that the
+// manifest does not name.
 Result<> remove_unstored(const Run& target, const Manifest& manifest) {
-  if (std::ranges::none_of(manifest.whole->forms, &FieldSpec::unstored)) return {};
+  if (std::ranges::none_of(manifest.whole->forms, &FieldSpec::unstored) &&
+      std::ranges::count(manifest.whole->fields, ArrayKind::kText, &WholeField::kind) == 0)
+    return {};
   return list_answering(target.store(), layout::step_folder(target.id(), manifest.step))
       .and_then([&](const PartialListing& files) {
         Result<> done;

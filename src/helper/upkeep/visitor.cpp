@@ -28,9 +28,13 @@ struct Visitor::Spread {
   Result<WindowResult> total;
   uint64_t next_helper = 0;
   std::string owner;
+  uint64_t room = UINT64_MAX;  // For the values of derived fields.
+  uint64_t derived_bytes = 0;
   uint32_t silences = 0;
   std::set<Address>
       shunned;  // They have failed a share, or been silent. Those that fail at once are always free.
+
+  [[nodiscard]] bool is_over_quota() const { return derived_bytes > room; }
 
   Address choose_helper(const Node& node) {
     const auto& ring = node.directory.ring();
@@ -107,10 +111,15 @@ void Visitor::log(const VisitReport& report) {
 }
 
 // A window leaves others three quarters of what its owner's steps must, so that it still fits once those have
-// stopped: they may have to wait for it before they can be deleted.
+// stopped: they may have to wait for it before they can be deleted. A derived step can be far larger than its
+// source, so a quota limits it too. It does not wait for room, since the expiry that would make that waits
+// for it.
 Task<Result<WindowResult>> Visitor::spread(const WindowPlan& plan) {
   users_.note_active(plan.owner);
-  Spread spread{.next_helper = node_.loop.random() / 2, .owner = plan.owner};
+  if (!plan.sweeps.empty()) co_await users_.await_news(plan.owner);
+  Spread spread{.next_helper = node_.loop.random() / 2,
+                .owner = plan.owner,
+                .room = std::max(plan.source_bytes, users_.allowances().room_to_derive(plan.owner))};
   const auto work = [&](size_t number) {
     Share share = share_of(plan, number);
     share.window.leaves_free = users_.allowances().leaves_free(plan.owner).value_or(UINT64_MAX) / 4 * 3;
@@ -119,6 +128,11 @@ Task<Result<WindowResult>> Visitor::spread(const WindowPlan& plan) {
   const size_t at_once = std::clamp<size_t>(node_.directory.ring().size(), 1, kMostSharesAtOnce);
   co_await side_by_side(node_.loop, plan.share_count(), at_once, work);
   if (!spread.total) co_return std::move(spread.total);
+  if (spread.is_over_quota()) {
+    node_.count("derived_steps_over_quota");
+    spread.total->derived.clear();
+    spread.total->problem = "the derived step would take its owner past twice the quota";
+  }
   const Result<> analysed = co_await analyse(plan, *spread.total);
   if (!analysed) co_return fail(analysed.error());
   co_return std::move(spread.total);
@@ -142,12 +156,14 @@ Task<> Visitor::place(ComputeShare request, Spread& spread) {
   int problems = 0;
   int silences = 0;
   for (Duration pause = kFirstPause; spread.total; pause = std::min(2 * pause, kLongestPause)) {
+    if (request.share.sweep && spread.is_over_quota()) break;
     const Address helper = spread.choose_helper(node_);
     request.earlier_tries = spread.silences;
     node_.ask(helper, request, kPatience, answers);
     Answer<ComputeShare::Reply> answer = co_await answers;
     Result<ComputeShare::Reply>& reply = answer.result;
     if (reply && reply->result) users_.note_taken(spread.owner, reply->result->stored_bytes);
+    if (reply && reply->result && request.share.sweep) spread.derived_bytes += reply->result->stored_bytes;
     if (!spread.total) break;
     if (reply && reply->result) co_return merge_into(*spread.total, std::move(*reply->result));
     if (!reply || !reply->problem.empty()) spread.shunned.insert(helper);

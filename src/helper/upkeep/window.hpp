@@ -69,6 +69,7 @@ struct WindowPlan {
   std::map<uint32_t, DerivedOutput> derived;  // By position in Declaration::derived.
   std::vector<Sweep> sweeps;                  // They are shares too.
   StepLabel label;
+  uint64_t source_bytes = 0;  // What the step that it is derived from has stored.
 
   [[nodiscard]] size_t share_count() const { return shares.size() + sweeps.size(); }
 };
@@ -87,6 +88,7 @@ struct WindowResult {
   uint64_t stored_bytes = 0;  // Of one share.
   std::map<uint32_t, FieldResult> derived;
   MSGPACK_DEFINE(files, inputs, stored_bytes, derived)
+  std::string problem;  // If set, why the step gets none of its derived fields.
 };
 
 struct Share {

@@ -152,8 +152,11 @@ void drop_unstored(const WindowPlan& plan, WindowResult& result) {
 }
 
 void add_derived(const WindowPlan& plan, WindowResult& result, WindowDrafter& drafter) {
+  const auto problem_of = [&](const DerivedOutput& output) -> const std::string& {
+    return output.problem.empty() ? result.problem : output.problem;
+  };
   for (const auto& [derivation, output] : plan.derived) {
-    if (!output.problem.empty()) continue;
+    if (!problem_of(output).empty()) continue;
     FieldResult& made = result.derived.at(derivation);
     FieldSpec field = with_kept_bound(output.field, made.error);
     Attributes attributes = std::exchange(field.attributes, {});
@@ -161,12 +164,13 @@ void add_derived(const WindowPlan& plan, WindowResult& result, WindowDrafter& dr
     drafter.add(std::move(field), kind, 0, std::move(made), std::move(attributes));
   }
   for (const auto& [derivation, output] : plan.derived) {
-    if (output.problem.empty()) continue;
+    const std::string& problem = problem_of(output);
+    if (problem.empty()) continue;
     drafter.add_values({.name = with_suffix(output.field.name, "_problem"),
                         .dimensions = 1,
-                        .shape = {1, 1, output.problem.size()},
+                        .shape = {1, 1, problem.size()},
                         .dtype = Dtype::kUint8},
-                       ArrayKind::kText, bytes_of(output.problem));
+                       ArrayKind::kText, bytes_of(problem));
   }
 }
 
