@@ -100,6 +100,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Quantiles of skewed fields](quantiles-of-skewed-fields.md)
 - [Windows are a function of the store](windows-and-expiry.md)
 - [Derived fields](derived-fields.md)
+- [Summaries and `keep_if`](summaries-and-keep-if.md)
 - [Deletion on proof](deletion-on-proof.md)
 - [A turn is kept by progress](turns.md)
 
