@@ -11,6 +11,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [The first design, and where it departs from the plan](design.md). **Partly superseded** by [one-judge](one-judge.md): parking and small ledgers.
 - [Staging on helpers, or writing straight to the store](staging-or-straight.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
+- [The main job on separate machines, with repair from the sender and packs sent ahead](main-job-on-separate-machines.md)
 - [A source tree that shows where code runs](source-layout.md)
 
 ## Writers and runs

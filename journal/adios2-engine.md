@@ -20,7 +20,7 @@ A code that uses ADIOS2 should reach the pool by its XML alone. A probe plug-in,
 3. **Read the few facts from ADIOS2's objects.** Chosen. The memory selection needs no layout: `core::InferSelection` is exported and declared in an installed header.
    The rest is three structs in `internals.cpp` that repeat the first members of ADIOS2's classes. The library's name pins the version to 2.12, and each struct is compared with
    what the public interface says before it is trusted. An engine finds its own file by calling each of the IO's engines, and seeing which call arrives.
-4. **Also replace the virtual table of ADIOS2's engine object,** which would give spans and `Flush`. Not built: it changes another library's behaviour, where 3 reads it and
+4. **Also replace the virtual table of ADIOS2's engine object,** which would give spans and `Flush`. Built later, as `forward_data_writes`. At first it was not: it changes another library's behaviour, where 3 reads it and
    sets two members of variables that we define. Both throw, so neither is wrong silently. openPMD uses neither with an engine that it does not know.
 
 ## Smaller decisions
