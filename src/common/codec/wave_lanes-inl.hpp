@@ -63,7 +63,9 @@ HWY_INLINE Words multiply_pairs(Words a, Words b) {
   return hn::Set(kWords, product(0) + product(16));
 }
 HWY_INLINE Shorts byte_at(const TokenBytes& table, Shorts index) { return all(table[index.raw]); }
-HWY_INLINE Shorts expand(Choice choice, const uint16_t*& words) { return all(any(choice) ? *words++ : 0); }
+HWY_INLINE Shorts expand(Shorts v, Choice choice, const uint16_t*& words) {
+  return any(choice) ? all(*words++) : v;
+}
 HWY_INLINE void push_front(Shorts v, Choice choice, uint16_t*& words) {
   if (any(choice)) *--words = v.raw;
 }
@@ -116,10 +118,10 @@ HWY_INLINE uint32_t bits_of(Choice choice) {
 #if HWY_TARGET == HWY_AVX3_DL
 
 // The chosen lanes get the next words, in order. It reads a whole vector.
-HWY_INLINE Shorts expand(Choice choice, const uint16_t*& words) {
+HWY_INLINE Shorts expand(Shorts v, Choice choice, const uint16_t*& words) {
   const Shorts next = shorts_at(words);
   words += hn::CountTrue(kShorts, choice);
-  return Shorts{_mm512_mask_expand_epi16(next.raw, choice.raw, next.raw)};
+  return Shorts{_mm512_mask_expand_epi16(v.raw, choice.raw, next.raw)};
 }
 
 // The inverse, which writes backward. It may spoil a vector's worth before the new front.
@@ -159,8 +161,8 @@ HWY_INLINE hn::Vec<D> expand_blocks(D d, uint32_t bits, const uint16_t*& words) 
     return hn::Combine(d, expand_blocks(hn::Half<D>(), bits >> hn::MaxLanes(d) / 2, words), lower);
   }
 }
-HWY_INLINE Shorts expand(Choice choice, const uint16_t*& words) {
-  return expand_blocks(kShorts, bits_of(choice), words);
+HWY_INLINE Shorts expand(Shorts v, Choice choice, const uint16_t*& words) {
+  return hn::IfThenElse(choice, expand_blocks(kShorts, bits_of(choice), words), v);
 }
 
 template <class V>

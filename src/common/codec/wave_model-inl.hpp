@@ -65,9 +65,9 @@ class Cells {
     const Shorts flip = hn::Not(sign_of(fraction));
     const Shorts distance = hn::ShiftRight<10>(fraction ^ flip) & all(31);
     const Shorts level = level_of_errors();
-    return {high_of(raised), flip, distance,
-            hn::Min(level + all(kSplitContexts - kSplitLevels),
-                    hn::ShiftLeft<2>(level) + hn::ShiftRight<3>(distance))};
+    const Shorts context = hn::Min(level + all(kSplitContexts - kSplitLevels),
+                                   hn::ShiftLeft<2>(level) + hn::ShiftRight<3>(distance));
+    return {high_of(raised), flip, distance, hn::IfThenElse(zone != all(0), context, all(kIdleContext))};
   }
 
   // To its neighbours an escape has the code before it, and a place with no cell has zero.

@@ -19,7 +19,7 @@ struct StepReader {
   const WaveTables& tables;
   const uint16_t* words;
   const uint16_t* end;
-  Group<States> states;
+  Group<ReaderStates> states;
 
   HWY_INLINE void operator()(const WaveHistory::Moment& moment, size_t lane, uint16_t* codes) {
     words = std::min(words, end);
@@ -47,7 +47,7 @@ struct StepReader {
     }
   }
 
-  HWY_INLINE Choice read_marks(const Cells& cells, Choice is_cell, States& state) {
+  HWY_INLINE Choice read_marks(const Cells& cells, Choice is_cell, ReaderStates& state) {
     const Shorts first_escape = first_escape_slot(tables, cells.mark_context());
     const Choice is_escape = hn::AndNot(is_less(state.slot(), first_escape), is_cell);
     state.take(only_for(is_cell, range_of_mark(is_escape, first_escape)), words);
@@ -65,8 +65,7 @@ struct StepReader {
       const Shorts context = predictions[part].context;
       const Choice is_coded = zones[part] != all(0);
       Shorts token;
-      states[part].take(only_for(is_coded, range_at_slot(tables, context, states[part].slot(), token)),
-                        words);
+      states[part].take(range_at_slot(tables, context, states[part].slot(), token), words);
       numbers[part] = least_number_of(token, context);
       counts[part] = hn::IfThenElseZero(is_coded, plain_bits_of(token, context));
       most |= counts[part];

@@ -25,7 +25,8 @@ HWY_INLINE Range range_of_mark(Choice is_escape, Shorts first_escape) {
 
 constexpr uint16_t kMostBitsAtOnce = 15;
 
-struct States {
+// The reader's, in halves: then a whole group is one vector of AVX-512.
+struct ReaderStates {
   Shorts low;
   Shorts high;
 
@@ -36,60 +37,71 @@ struct States {
     const Shorts rest = slot() - range.start;
     const Shorts quotient = hn::ShiftLeft<16 - kWaveSlotBits>(high) | hn::ShiftRight<kWaveSlotBits>(low);
     const Shorts top = hn::MulHigh(size, quotient) + size * hn::ShiftRight<kWaveSlotBits>(high);
-    low = size * quotient + rest;
-    high = hn::IfThenElse(low < rest, top + all(1), top);
-    refill(words);
+    const Shorts product = size * quotient;
+    const Choice carries = product > hn::Not(rest);
+    low = product + rest;
+    high = hn::IfThenElse(carries, top + all(1), top);
+    refill(hn::AndNot(carries, top == all(0)), words);
   }
 
   HWY_INLINE Shorts take_bits(Shorts count, const uint16_t*& words) {
     const Shorts bits = hn::AndNot(shifted_left(all(UINT16_MAX), count), low);
     low = shifted_right(low, count) | shifted_left(high + high, count ^ all(kMostBitsAtOnce));
     high = shifted_right(high, count);
-    refill(words);
+    refill(high == all(0), words);
     return bits;
   }
 
+ private:
+  HWY_INLINE void refill(Choice is_low, const uint16_t*& words) {
+    high = hn::IfThenElse(is_low, low, high);
+    low = expand(low, is_low, words);
+  }
+};
+
+// The writer's, whole, since it must divide them. Each put waits for the one before, so the way from one
+// state to the next is kept short.
+struct WriterStates {
+  Wide states;
+
   HWY_INLINE void put(Range range, uint16_t*& words) {
     const Shorts size = range.end - range.start;
-    spill(hn::Not(is_less(hn::ShiftRight<16 - kWaveSlotBits>(high), size)), words);
-    Wide states = joined(low, high);
+    spill(hn::ShiftLeft<16 - kWaveSlotBits>(size) - all(1), words);
     const Wide sizes = widened(size);
     const Wide starts = widened(range.start);
 #pragma GCC unroll 2
     for (size_t half = 0; half < kHalves; ++half) {
-      // The quotient is under 2^18, so this is exact or one short.
+      // The quotient is under 2^18, so the nearest integer to this is exact or one too many.
+      const auto rounder = hn::Set(kFloats, 0x1p23F);
       const auto inverse =
-          hn::Set(kFloats, 0.999999F) / hn::ConvertTo(kFloats, hn::BitCast(kSignedWords, sizes[half]));
-      const Words quotient =
-          hn::BitCast(kWords, hn::ConvertTo(kSignedWords, hn::ConvertTo(kFloats, states[half]) * inverse));
+          hn::Set(kFloats, 1) / hn::ConvertTo(kFloats, hn::BitCast(kSignedWords, sizes[half]));
+      const auto rounded = hn::MulAdd(hn::ConvertTo(kFloats, states[half]), inverse, rounder);
+      const Words quotient = hn::BitCast(kWords, hn::Xor(rounded, rounder));
       const Words others = hn::Set(kWords, kWaveSlots) - sizes[half];
-      const Words rest = states[half] - quotient * sizes[half];
-      const auto is_exact = hn::BitCast(kSignedWords, rest) < hn::BitCast(kSignedWords, sizes[half]);
-      const Words next = hn::ShiftLeft<kWaveSlotBits>(quotient) + starts[half] + rest;
-      states[half] = hn::IfThenElse(hn::RebindMask(kWords, is_exact), next, next + others);
+      const auto rest = hn::BitCast(kSignedWords, states[half] - quotient * sizes[half]);
+      states[half] = (states[half] + starts[half] + quotient * others) -
+                     (hn::BitCast(kWords, hn::BroadcastSignBit(rest)) & others);
     }
-    low = low_of(states);
-    high = high_of(states);
   }
 
   HWY_INLINE void put_bits(Shorts bits, Shorts count, uint16_t*& words) {
-    const Shorts others = count ^ all(kMostBitsAtOnce);
-    spill(shifted_right(hn::ShiftRight<1>(high), others) != all(0), words);
-    high = shifted_left(high, count) | shifted_right(hn::ShiftRight<1>(low), others);
-    low = shifted_left(low, count) | hn::AndNot(shifted_left(all(UINT16_MAX), count), bits);
+    spill(shifted_right(all(UINT16_MAX), count), words);
+    const Wide counts = widened(count);
+    const Wide low_bits = widened(hn::AndNot(shifted_left(all(UINT16_MAX), count), bits));
+#pragma GCC unroll 2
+    for (size_t half = 0; half < kHalves; ++half)
+      states[half] = (states[half] << counts[half]) | low_bits[half];
   }
 
  private:
-  HWY_INLINE void refill(const uint16_t*& words) {
-    const Choice is_low = high == all(0);
-    high = hn::IfThenElse(is_low, low, high);
-    low = hn::IfThenElse(is_low, expand(is_low, words), low);
-  }
-
-  HWY_INLINE void spill(Choice is_full, uint16_t*& words) {
-    push_front(low, is_full, words);
-    low = hn::IfThenElse(is_full, high, low);
-    high = hn::IfThenZeroElse(is_full, high);
+  // A state whose high half is over `most` gives up its low half.
+  HWY_INLINE void spill(Shorts most, uint16_t*& words) {
+    push_front(low_of(states), high_of(states) > most, words);
+    const Wide limits = joined(all(UINT16_MAX), most);
+#pragma GCC unroll 2
+    for (size_t half = 0; half < kHalves; ++half)
+      states[half] =
+          hn::IfThenElse(states[half] > limits[half], hn::ShiftRight<16>(states[half]), states[half]);
   }
 };
 

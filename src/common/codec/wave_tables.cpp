@@ -107,7 +107,7 @@ template <class ShapeOf, class OddsOf>
 WaveTables wave_tables(bool has_escapes, ShapeOf shape_of, OddsOf odds_of) {
   WaveTables tables;
   std::array<Shape, kWaveContexts> shapes;
-  for (size_t context = 0; context < kWaveContexts; ++context) {
+  for (size_t context = 0; context < kIdleContext; ++context) {
     Shape expected = usual_shape(context);
     if (context >= 4) {
       const size_t earlier = context - (context < kSplitContexts ? 4 : 1);
@@ -119,6 +119,8 @@ WaveTables wave_tables(bool has_escapes, ShapeOf shape_of, OddsOf odds_of) {
     std::ranges::copy(starts, tables.by_context[context].begin());
     for (size_t token = 0; token < kWaveTokens; ++token) tables.by_token[token][context] = starts[token];
   }
+  std::fill_n(&tables.by_context[kIdleContext][1], kWaveTokens, kWaveSlots);
+  for (size_t token = 1; token < kWaveTokens; ++token) tables.by_token[token][kIdleContext] = kWaveSlots;
   for (size_t context = 0; has_escapes && context < kMarkContexts; ++context)
     tables.escapes[context] = slots_at_odds(odds_of(context).value_or(usual_odds(context)));
   return tables;

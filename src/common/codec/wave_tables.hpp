@@ -13,6 +13,8 @@ constexpr uint16_t kWaveSlots = 1U << kWaveSlotBits;
 // A context is a *level*: half an octave of the mean error nearby. The lowest levels are split in four, by
 // the prediction's distance from an integer. In the others a number loses its low bits, as plain bits.
 constexpr size_t kWaveContexts = 64;
+constexpr uint16_t kIdleContext =
+    63;  // Of a lane with no number. No level is this high, and token 0 has all slots.
 constexpr uint16_t kSplitLevels = 11;
 constexpr uint16_t kSplitContexts = 4 * kSplitLevels;
 

@@ -25,7 +25,7 @@ struct WriterMemory {
 
 // A symbol is a context and a number, so that most steps leave one cache line.
 constexpr int kNumberBits = 10;
-constexpr uint16_t kNoSymbol = UINT16_MAX;
+constexpr uint16_t kNoSymbol = kIdleContext << kNumberBits;
 enum class StepKind : uint8_t { kNoNumbers, kSmallNumbers, kLargeNumbers };
 
 // The arrays have kGroupLanes for each step.
@@ -81,10 +81,8 @@ struct StepNoter {
         const Prediction prediction = cells.predict(model, zone);
         numbers[part] = hn::IfThenElseZero(is_coded, prediction.number_of(code));
         error = prediction.error_of(numbers[part]);
-        symbol = hn::IfThenElse(
-            is_coded,
-            hn::ShiftLeft<kNumberBits>(prediction.context) | (numbers[part] & all((1U << kNumberBits) - 1)),
-            symbol);
+        symbol =
+            hn::ShiftLeft<kNumberBits>(prediction.context) | (numbers[part] & all((1U << kNumberBits) - 1));
       }
       cells.keep(is_coded, is_escape, code, error);
       hn::Store(symbol, kShorts, notes.symbols + at);
@@ -123,12 +121,11 @@ HWY_NOINLINE WaveCounts count_samples(const Notes& notes, size_t steps, bool has
         ++counts.tokens[both / kWaveTokens][both % kWaveTokens];
     }
   }
-  counts.tokens.back() = {};  // No level is this high, so these are the lanes with no symbol.
   return counts;
 }
 
-HWY_INLINE void put_numbers(const Notes& notes, size_t step, const WaveTables& tables, Group<States>& states,
-                            uint16_t*& words) {
+HWY_INLINE void put_numbers(const Notes& notes, size_t step, const WaveTables& tables,
+                            Group<WriterStates>& states, uint16_t*& words) {
   Group<Range> ranges;
   Group<Shorts> plain;
   Group<Shorts> counts;
@@ -137,7 +134,7 @@ HWY_INLINE void put_numbers(const Notes& notes, size_t step, const WaveTables& t
   for (size_t part = 0; part < kParts; ++part) {
     const auto [is_coded, context, number] = notes.numbers_at(step, part);
     const Shorts token = token_of(number, context);
-    ranges[part] = only_for(is_coded, range_of_token(tables, context, token));
+    ranges[part] = range_of_token(tables, context, token);
     plain[part] = number - least_number_of(token, context);
     counts[part] = hn::IfThenElseZero(is_coded, plain_bits_of(token, context));
     most |= counts[part];
@@ -160,9 +157,9 @@ HWY_INLINE void put_numbers(const Notes& notes, size_t step, const WaveTables& t
 // Returns the first word.
 HWY_NOINLINE uint16_t* put_steps(const Notes notes, size_t steps, bool has_escapes, const WaveTables& tables,
                                  uint16_t* words) {
-  Group<States> states;
+  Group<WriterStates> states;
 #pragma GCC unroll 2
-  for (States& state : states) state = {all(0), all(1)};
+  for (WriterStates& state : states) state = {joined(all(0), all(1))};
   for (size_t step = steps; step-- > 0;) {
     if (notes.kinds[step] != StepKind::kNoNumbers) put_numbers(notes, step, tables, states, words);
     if (!has_escapes) continue;
@@ -178,8 +175,8 @@ HWY_NOINLINE uint16_t* put_steps(const Notes notes, size_t steps, bool has_escap
   words -= 2 * kGroupLanes;
 #pragma GCC unroll 2
   for (size_t part = 0; part < kParts; ++part) {
-    hn::StoreU(states[part].low, kShorts, words + part * kLanes);
-    hn::StoreU(states[part].high, kShorts, words + kGroupLanes + part * kLanes);
+    hn::StoreU(low_of(states[part].states), kShorts, words + part * kLanes);
+    hn::StoreU(high_of(states[part].states), kShorts, words + kGroupLanes + part * kLanes);
   }
   return words;
 }
