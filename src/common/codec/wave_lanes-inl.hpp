@@ -34,6 +34,8 @@ using Group = std::array<V, kParts>;
 constexpr size_t kHalves = kLanes / hn::MaxLanes(kWords);
 using Wide = std::array<Words, kHalves>;
 
+using Eight = std::array<Shorts, 8>;
+
 HWY_INLINE Shorts all(uint16_t value) { return hn::Set(kShorts, value); }
 HWY_INLINE Shorts shorts_at(const uint16_t* at) { return hn::LoadU(kShorts, at); }
 HWY_INLINE Shorts ones_where(Choice choice) { return hn::VecFromMask(kShorts, choice); }
@@ -194,20 +196,35 @@ HWY_INLINE void store_blocks(V v, uint16_t* to, size_t pitch) {
   }
 }
 
+// Each block from the place in `table` that `places` has at the block's first lane.
+template <class D>
+HWY_INLINE hn::Vec<D> load_blocks(D d, const uint16_t* table, const uint16_t* places) {
+  if constexpr (hn::MaxLanes(d) == kBlockLanes) {
+    return hn::LoadU(d, table + *places);
+  } else {
+    return hn::Combine(d, load_blocks(hn::Half<D>(), table, places + hn::MaxLanes(d) / 2),
+                       load_blocks(hn::Half<D>(), table, places));
+  }
+}
+
+HWY_INLINE void transpose_blocks(Eight& rows) {
+#pragma GCC unroll 3
+  for (size_t round = 0; round < 3; ++round) {
+    rows = {hn::InterleaveLower(rows[0], rows[4]), hn::InterleaveUpper(kShorts, rows[0], rows[4]),
+            hn::InterleaveLower(rows[1], rows[5]), hn::InterleaveUpper(kShorts, rows[1], rows[5]),
+            hn::InterleaveLower(rows[2], rows[6]), hn::InterleaveUpper(kShorts, rows[2], rows[6]),
+            hn::InterleaveLower(rows[3], rows[7]), hn::InterleaveUpper(kShorts, rows[3], rows[7])};
+  }
+}
+
 // Of a square of kGroupLanes.
 inline void transpose(const uint16_t* from, size_t from_pitch, uint16_t* to, size_t to_pitch) {
   for (size_t row = 0; row < kGroupLanes; row += kBlockLanes) {
     for (size_t column = 0; column < kGroupLanes; column += kLanes) {
-      std::array<Shorts, kBlockLanes> rows;
+      Eight rows;
 #pragma GCC unroll 8
       for (size_t i = 0; i < kBlockLanes; ++i) rows[i] = shorts_at(from + (row + i) * from_pitch + column);
-#pragma GCC unroll 3
-      for (size_t round = 0; round < 3; ++round) {
-        rows = {hn::InterleaveLower(rows[0], rows[4]), hn::InterleaveUpper(kShorts, rows[0], rows[4]),
-                hn::InterleaveLower(rows[1], rows[5]), hn::InterleaveUpper(kShorts, rows[1], rows[5]),
-                hn::InterleaveLower(rows[2], rows[6]), hn::InterleaveUpper(kShorts, rows[2], rows[6]),
-                hn::InterleaveLower(rows[3], rows[7]), hn::InterleaveUpper(kShorts, rows[3], rows[7])};
-      }
+      transpose_blocks(rows);
 #pragma GCC unroll 8
       for (size_t i = 0; i < kBlockLanes; ++i)
         store_blocks(rows[i], to + (column + i) * to_pitch + row, to_pitch);
@@ -234,13 +251,17 @@ HWY_INLINE Shorts shifted_left(Shorts v, Shorts count) { return v << count; }
 HWY_INLINE Shorts shifted_right(Shorts v, Shorts count) { return v >> count; }
 #endif
 
-// The slots from `start` to before `end`.
-struct Range {
-  Shorts start;
-  Shorts end;
-};
-
 #if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX3_DL
+
+// A load across two recent stores would wait for both to end, so these load what was stored.
+HWY_INLINE Shorts one_lane_before(const uint16_t* at) {
+  return Shorts{_mm512_permutex2var_epi16(shorts_at(at - kLanes).raw, hn::Iota(kShorts, kLanes - 1).raw,
+                                          shorts_at(at).raw)};
+}
+HWY_INLINE Words one_lane_before(const uint32_t* at) {
+  return Words{
+      _mm512_alignr_epi32(hn::Load(kWords, at).raw, hn::Load(kWords, at - kLanes / 2).raw, kLanes / 2 - 1)};
+}
 
 HWY_INLINE Words weight_at(const std::array<uint32_t, kWaveZones>& table, Words zone) {
   return Words{_mm512_permutexvar_epi32(zone.raw, hn::Load(kWords, table.data()).raw)};
@@ -262,41 +283,22 @@ HWY_INLINE Shorts first_escape_slot(const WaveTables& tables, Shorts context) {
                         hn::IfThenElse(second, among_two(128), among_two(0)));
 }
 
-// A binary search among the tokens of each lane's context, which `is_lower(middle slot, half)` steers.
-template <class IsLower>
-HWY_INLINE Range search_tokens(const WaveTables& tables, Shorts context, IsLower is_lower) {
-  std::array<Shorts, kWaveTokens + 1> starts;
-  starts.front() = all(0);
-  starts.back() = all(kWaveSlots);
-#pragma GCC unroll 16
-  for (size_t token = 1; token < kWaveTokens; ++token)
-    starts[token] = short_at(tables.by_token[token].data(), context);
-#pragma GCC unroll 4
-  for (size_t round = 0; round < 4; ++round) {
-    const size_t half = kWaveTokens / 2 >> round;
-    const Choice lower = is_lower(starts[half], half);
-#pragma GCC unroll 9
-    for (size_t i = 0; i <= half; ++i) starts[i] = hn::IfThenElse(lower, starts[i], starts[half + i]);
-  }
-  return {starts[0], starts[1]};
-}
-
-HWY_INLINE Range range_of_token(const WaveTables& tables, Shorts context, Shorts token) {
-  return search_tokens(tables, context, [&](Shorts /*middle*/, size_t half) HWY_ATTR {
-    return (token & all(half)) == all(0);
-  });
-}
-
-HWY_INLINE Range range_at_slot(const WaveTables& tables, Shorts context, Shorts slot, Shorts& token) {
-  token = all(0);
-  return search_tokens(tables, context, [&](Shorts middle, size_t half) HWY_ATTR {
-    const Choice lower = is_less(slot, middle);
-    token = hn::IfThenElse(lower, token, token + all(half));
-    return lower;
-  });
+// Where the slots of eight tokens end, in each lane's context.
+HWY_INLINE Eight token_ends(const WaveTables& tables, Shorts context, size_t first) {
+  Eight ends;
+#pragma GCC unroll 8
+  for (size_t i = 0; i < ends.size(); ++i)
+    ends[i] =
+        first + i + 1 == kWaveTokens ? all(kWaveSlots) : short_at(tables.by_token[first + i].data(), context);
+  return ends;
 }
 
 #else
+
+template <class Lane>
+HWY_INLINE hn::Vec<Tag<Lane>> one_lane_before(const Lane* at) {
+  return hn::LoadU(Tag<Lane>(), at - 1);
+}
 
 HWY_INLINE Words weight_at(const std::array<uint32_t, kWaveZones>& table, Words zone) {
   if constexpr (2 * hn::MaxLanes(kWords) == kWaveZones) {
@@ -319,41 +321,18 @@ HWY_INLINE Shorts first_escape_slot(const WaveTables& tables, Shorts context) {
   return shorts_at(lanes.data());
 }
 
-// `start_of(lane)` points to a start, which its end follows.
-template <class StartOf>
-HWY_INLINE Range ranges_by_lane(StartOf start_of) {
-  std::array<uint32_t, kLanes> both;
-#pragma GCC unroll 16
-  for (size_t lane = 0; lane < kLanes; ++lane)
-    both[lane % kHalves * (kLanes / kHalves) + lane / kHalves] = load<uint32_t>(start_of(lane));
-  Wide wide;
-  wide.front() = hn::LoadU(kWords, both.data());
-  wide.back() = hn::LoadU(kWords, &both[kLanes - kLanes / kHalves]);
-  return {low_of(wide), high_of(wide)};
-}
-
-HWY_INLINE Shorts place_of_context(Shorts context) { return hn::ShiftLeft<5>(context); }
-
-HWY_INLINE Range range_of_token(const WaveTables& tables, Shorts context, Shorts token) {
-  const auto places = lanes_of(place_of_context(context) + token);
-  const auto* starts = reinterpret_cast<const uint16_t*>(&tables.by_context);
-  return ranges_by_lane([&](size_t lane) HWY_ATTR { return starts + places[lane]; });
-}
-
-HWY_INLINE Range range_at_slot(const WaveTables& tables, Shorts context, Shorts slot, Shorts& token) {
-  const auto places = lanes_of(place_of_context(context));
-  const auto slots = lanes_of(slot);
-  std::array<uint16_t, kLanes> tokens;
-  const Range range = ranges_by_lane([&](size_t lane) HWY_ATTR {
-    const uint16_t* starts = reinterpret_cast<const uint16_t*>(&tables.by_context) + places[lane];
-    size_t later = 0;
-    for (size_t i = 0; i < kWaveTokens; i += kLanes)
-      later += hn::CountTrue(kShorts, is_less(all(slots[lane]), shorts_at(starts + i)));
-    tokens[lane] = kWaveTokens - 1 - later;
-    return starts + (kWaveTokens - 1 - later);
-  });
-  token = shorts_at(tokens.data());
-  return range;
+HWY_INLINE Eight token_ends(const WaveTables& tables, Shorts context, size_t first) {
+  const auto places = lanes_of(context * all(kWaveTokens));
+  const uint16_t* ends = reinterpret_cast<const uint16_t*>(&tables.by_context) + first;
+  Eight rows;
+#if HWY_TARGET == HWY_SCALAR
+  for (size_t i = 0; i < rows.size(); ++i) rows[i] = all(ends[places[0] + i]);
+#else
+#pragma GCC unroll 8
+  for (size_t i = 0; i < rows.size(); ++i) rows[i] = load_blocks(kShorts, ends, &places[i]);
+  transpose_blocks(rows);
+#endif
+  return rows;
 }
 
 #endif

@@ -97,20 +97,22 @@ class Cells {
     return reinterpret_cast<uint32_t*>(row_of(to) + ((lane & 1) * moment_.section + lane_ - odd)) +
            (lane >> 1);
   }
+  static constexpr bool is_newest_above(Neighbour to) { return to.z == 0 && to.y == -1 && to.x >= 0; }
+  [[nodiscard]] HWY_INLINE Shorts lanes_in(size_t section, Neighbour to) const {
+    return is_newest_above(to) ? one_lane_before(shorts_of(to, section) + 1)
+                               : shorts_at(shorts_of(to, section));
+  }
   [[nodiscard]] HWY_INLINE Wide pairs(Neighbour to) const {
     Wide both;
-    both.front() = hn::LoadU(kWords, pairs_at(to, 0));
+    both.front() = kLanes > 1 && is_newest_above(to) ? one_lane_before(pairs_at(to, 0) + 1)
+                                                     : hn::LoadU(kWords, pairs_at(to, 0));
     both.back() = hn::LoadU(kWords, pairs_at(to, kHalves - 1));
     return both;
   }
   [[nodiscard]] HWY_INLINE Shorts code_of(Neighbour to) const { return low_of(pairs(to)); }
-  [[nodiscard]] HWY_INLINE Shorts error(Neighbour to) const {
-    return shorts_at(shorts_of(to, WaveHistory::kErrors));
-  }
+  [[nodiscard]] HWY_INLINE Shorts error(Neighbour to) const { return lanes_in(WaveHistory::kErrors, to); }
   // The neighbour's mark, and in higher bits those to its left.
-  [[nodiscard]] HWY_INLINE Shorts marks(Neighbour to) const {
-    return shorts_at(shorts_of(to, WaveHistory::kMarks));
-  }
+  [[nodiscard]] HWY_INLINE Shorts marks(Neighbour to) const { return lanes_in(WaveHistory::kMarks, to); }
 
   // The nearest pairs come last, since they are the last to be known.
   template <class Term>

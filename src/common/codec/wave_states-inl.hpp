@@ -13,6 +13,50 @@
 HWY_BEFORE_NAMESPACE();
 namespace tp::codec::HWY_NAMESPACE::wave {
 
+// The slots from `start` to before `end`.
+struct Range {
+  Shorts start;
+  Shorts end;
+};
+
+// A binary search among the tokens of each lane's context, which `is_lower(middle slot, half)` steers.
+template <class IsLower>
+HWY_INLINE Range search_tokens(const WaveTables& tables, Shorts context, IsLower is_lower) {
+  Shorts start = all(0);
+  Eight ends = token_ends(tables, context, 0);
+  // Large tokens are rare, and only AVX-512 looks them up for less than a branch costs.
+  if (const Choice lower = is_lower(ends.back(), ends.size()); kParts == 1 || !hn::AllTrue(kShorts, lower)) {
+    const Eight upper = token_ends(tables, context, ends.size());
+    start = hn::IfThenZeroElse(lower, ends.back());
+#pragma GCC unroll 8
+    for (size_t i = 0; i < ends.size(); ++i) ends[i] = hn::IfThenElse(lower, ends[i], upper[i]);
+  }
+#pragma GCC unroll 3
+  for (size_t round = 0; round < 3; ++round) {
+    const size_t half = 4 >> round;
+    const Choice lower = is_lower(ends[half - 1], half);
+    start = hn::IfThenElse(lower, start, ends[half - 1]);
+#pragma GCC unroll 4
+    for (size_t i = 0; i < half; ++i) ends[i] = hn::IfThenElse(lower, ends[i], ends[half + i]);
+  }
+  return {start, ends[0]};
+}
+
+HWY_INLINE Range range_of_token(const WaveTables& tables, Shorts context, Shorts token) {
+  return search_tokens(tables, context, [&](Shorts /*middle*/, size_t half) HWY_ATTR {
+    return (token & all(half)) == all(0);
+  });
+}
+
+HWY_INLINE Range range_at_slot(const WaveTables& tables, Shorts context, Shorts slot, Shorts& token) {
+  token = all(0);
+  return search_tokens(tables, context, [&](Shorts middle, size_t half) HWY_ATTR {
+    const Choice lower = is_less(slot, middle);
+    token |= hn::IfThenZeroElse(lower, all(half));
+    return lower;
+  });
+}
+
 // The other lanes get all slots, which leaves their states as they are.
 HWY_INLINE Range only_for(Choice lanes, Range range) {
   return {hn::IfThenElseZero(lanes, range.start), hn::IfThenElse(lanes, range.end, all(kWaveSlots))};

@@ -115,12 +115,14 @@ WaveTables wave_tables(bool has_escapes, ShapeOf shape_of, OddsOf odds_of) {
     }
     expected.scale = std::clamp(expected.scale, 0, kWaveScales - 1);
     shapes[context] = shape_of(context, expected).value_or(usual_shape(context));
-    const auto& starts = distribution(context, shapes[context]).starts;
-    std::ranges::copy(starts, tables.by_context[context].begin());
-    for (size_t token = 0; token < kWaveTokens; ++token) tables.by_token[token][context] = starts[token];
+    std::copy_n(&distribution(context, shapes[context]).starts[1], kWaveTokens,
+                tables.by_context[context].begin());
   }
-  std::fill_n(&tables.by_context[kIdleContext][1], kWaveTokens, kWaveSlots);
-  for (size_t token = 1; token < kWaveTokens; ++token) tables.by_token[token][kIdleContext] = kWaveSlots;
+  tables.by_context[kIdleContext].fill(kWaveSlots);
+  for (size_t token = 0; token < kWaveTokens; ++token) {
+    for (size_t context = 0; context < kWaveContexts; ++context)
+      tables.by_token[token][context] = tables.by_context[context][token];
+  }
   for (size_t context = 0; has_escapes && context < kMarkContexts; ++context)
     tables.escapes[context] = slots_at_odds(odds_of(context).value_or(usual_odds(context)));
   return tables;

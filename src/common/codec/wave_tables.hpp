@@ -34,8 +34,9 @@ struct WaveCounts {
 };
 
 struct alignas(kVectorBytes) WaveTables {
-  // Each token's first slot, and kWaveSlots after the last. The two orders suit different instruction sets.
-  std::array<std::array<uint16_t, 2 * kWaveTokens>, kWaveContexts> by_context{};
+  // Where each token's slots end, which is where the next one's start. The two orders suit different
+  // instruction sets.
+  std::array<std::array<uint16_t, kWaveTokens>, kWaveContexts> by_context{};
   std::array<std::array<uint16_t, kWaveContexts>, kWaveTokens> by_token{};
   // The first slot of an escape's mark.
   std::array<uint16_t, kMarkContexts> escapes{};

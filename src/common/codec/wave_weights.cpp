@@ -55,45 +55,56 @@ struct WaveZone {
   std::vector<size_t> taps;
 };
 
+using Run = std::array<uint16_t, kRunCells>;
+
+// A run along a row is read whole, since the sheet is padded.
+[[gnu::always_inline]] inline Run run_at(const uint16_t* cells, size_t stride, size_t count) {
+  if (stride == 1) return load<Run>(cells);
+  Run run{};
+  for (size_t i = 0; i < count; ++i) run[i] = cells[i * stride];
+  return run;
+}
+
 // Codes wrap around, so only their differences mean anything.
-void take_differences(const uint16_t* __restrict cells, const uint16_t* __restrict from, size_t stride,
-                      size_t count, float* __restrict to) {
-  if (stride == 1) {
-    for (size_t i = 0; i < kRunCells; ++i) to[i] = static_cast<int16_t>(cells[i] - from[i]);
-  } else {
-    for (size_t i = 0; i < count; ++i) to[i] = static_cast<int16_t>(cells[i * stride] - from[i * stride]);
-  }
+[[gnu::always_inline]] inline void take_differences(const Run& cells, const Run& from, float* __restrict to) {
+  for (size_t i = 0; i < kRunCells; ++i) to[i] = static_cast<int16_t>(cells[i] - from[i]);
 }
 
 std::vector<int32_t> fit_wave_zone(const WaveShape& shape, const WaveZone& zone, const uint16_t* codes,
                                    const uint16_t* marked) {
   const std::array<ptrdiff_t, 3> strides{static_cast<ptrdiff_t>(shape.columns),
                                          static_cast<ptrdiff_t>(shape.pitch()), 1};
-  const auto offset_of = [&](size_t index) {
-    const Neighbour tap = tap_at(zone.taps[index]);
-    return tap.z * strides[0] + tap.y * strides[1] + tap.x;
-  };
+  std::array<ptrdiff_t, kWaveTaps> offsets{};
+  std::array<float, kWaveTaps> lorenzo{};
+  const size_t taps = zone.taps.size();
+  for (size_t k = 0; k < taps; ++k) {
+    const Neighbour tap = tap_at(zone.taps[k]);
+    offsets[k] = tap.z * strides[0] + tap.y * strides[1] + tap.x;
+    lorenzo[k] = lorenzo_weight_of(tap);
+  }
   // In a column the samples run across the lanes.
   const bool across = zone.extent[2] == 1;
   const size_t stride = strides[across ? 1 : 2];
-  Fit fit(zone.taps.size() - 1);
+  Fit fit(taps - 1);
   const auto take = [&](size_t z, size_t y, size_t x, size_t length) {
     const size_t at =
         (zone.start[0] + z) * strides[0] + (zone.start[1] + y) * strides[1] + zone.start[2] + x * stride;
     std::array<uint8_t, kRunCells> skipped{};
-    for (size_t i = 0; marked != nullptr && i < length; ++i)
-      skipped[i] = marked[at + i * stride] == kEscapeMark ? 1 : 0;
-    if (static_cast<size_t>(std::ranges::count(skipped, 1)) == length) return;
-    const uint16_t* anchor = codes + at + offset_of(0);
-    float* __restrict target = fit.target();
-    take_differences(codes + at, anchor, stride, length, target);
-    for (size_t k = 1; k < zone.taps.size(); ++k) {
-      float* __restrict feature = fit.feature(k - 1);
-      take_differences(codes + at + offset_of(k), anchor, stride, length, feature);
-      if (const float weight = lorenzo_weight_of(tap_at(zone.taps[k])); weight != 0) {
-        for (size_t i = 0; i < kRunCells; ++i) target[i] -= weight * feature[i];
-      }
+    if (marked != nullptr) {
+      std::ranges::transform(run_at(marked + at, stride, length), skipped.begin(),
+                             [](uint16_t code) { return code == kEscapeMark ? 1 : 0; });
+      if (std::find(skipped.begin(), skipped.begin() + length, 0) == skipped.begin() + length) return;
     }
+    const Run anchor = run_at(codes + at + offsets[0], stride, length);
+    std::array<float, kRunCells> target;
+    take_differences(run_at(codes + at, stride, length), anchor, target.data());
+    for (size_t k = 1; k < taps; ++k) {
+      float* const feature = fit.feature(k - 1);
+      take_differences(run_at(codes + at + offsets[k], stride, length), anchor, feature);
+      if (lorenzo[k] == 0) continue;
+      for (size_t i = 0; i < kRunCells; ++i) target[i] -= lorenzo[k] * feature[i];
+    }
+    std::ranges::copy(target, fit.target());
     fit.advance(length, marked == nullptr ? nullptr : skipped.data());
   };
   constexpr double kSamplesPerRoot = 4;

@@ -1,11 +1,14 @@
 // rANS is written backward, and by tables that the whole chunk decides. So a walk first notes each step's
 // symbols, and then they are counted, and then coded.
+#include <numeric>
+
 #include "common/base/per_thread.hpp"
 #include "common/codec/scratch.hpp"
 #include "common/codec/wave.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "common/codec/wave_writer.cpp"
+#include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>  // Must come before any other use of Highway.
 
 #include "common/codec/wave_model-inl.hpp"
@@ -106,20 +109,46 @@ HWY_NOINLINE void note_steps(const WaveShape& shape, const WaveModel& model, con
   walk<false>(shape, model.has_escapes, sheet, noter);
 }
 
-// More samples would gain less than the tables take to send.
+// Neighbours mostly have one symbol, so they count it apart, and do not wait for each other.
+class SymbolCounter {
+ public:
+  HWY_INLINE void add(Shorts symbols) {
+    const auto lanes = lanes_of(symbols);
+#pragma GCC unroll 8
+    for (size_t lane = 0; lane < kLanes; ++lane) ++counts_[lanes[lane]][lane % kWays];
+  }
+
+  [[nodiscard]] uint32_t count_of(size_t symbol) const {
+    return std::reduce(counts_[symbol].begin(), counts_[symbol].end(), 0U);
+  }
+
+  static constexpr uint16_t kSymbols = 1024;  // One more stands for none.
+
+ private:
+  static constexpr size_t kWays = 4;
+  std::array<std::array<uint16_t, kWays>, kSymbols + 1> counts_{};
+};
+
+// More samples would gain next to nothing.
 HWY_NOINLINE WaveCounts count_samples(const Notes& notes, size_t steps, bool has_escapes) {
-  const size_t samples = std::min<size_t>(steps, has_escapes ? 1024 : 512);
-  WaveCounts counts;
+  const size_t samples = std::min<size_t>(steps, has_escapes ? 768 : 384);
+  SymbolCounter tokens;
+  SymbolCounter marks;
   for (size_t sample = 0; sample < samples; ++sample) {
     const size_t step = samples == steps ? sample : golden_step(sample) * steps >> 16;
-    for (const uint16_t mark : std::span(notes.marks + step * kGroupLanes, has_escapes ? kGroupLanes : 0)) {
-      if (mark != kNoSymbol) ++counts.marks[mark];
-    }
-    for (size_t part = 0; part < kParts && notes.kinds[step] != StepKind::kNoNumbers; ++part) {
+    for (size_t part = 0; part < kParts; ++part) {
+      if (has_escapes)
+        marks.add(hn::Min(shorts_at(notes.marks + step * kGroupLanes + part * kLanes),
+                          all(SymbolCounter::kSymbols)));
+      if (notes.kinds[step] == StepKind::kNoNumbers) continue;
       const auto [is_coded, context, number] = notes.numbers_at(step, part);
-      for (const uint16_t both : lanes_of(hn::ShiftLeft<4>(context) | token_of(number, context)))
-        ++counts.tokens[both / kWaveTokens][both % kWaveTokens];
+      tokens.add(context * all(kWaveTokens) + token_of(number, context));
     }
+  }
+  WaveCounts counts;
+  for (size_t symbol = 0; symbol < SymbolCounter::kSymbols; ++symbol) {
+    counts.tokens[symbol / kWaveTokens][symbol % kWaveTokens] = tokens.count_of(symbol);
+    counts.marks[symbol] = marks.count_of(symbol);
   }
   return counts;
 }
@@ -157,10 +186,12 @@ HWY_INLINE void put_numbers(const Notes& notes, size_t step, const WaveTables& t
 // Returns the first word.
 HWY_NOINLINE uint16_t* put_steps(const Notes notes, size_t steps, bool has_escapes, const WaveTables& tables,
                                  uint16_t* words) {
+  constexpr size_t kStepsAhead = 16;
   Group<WriterStates> states;
 #pragma GCC unroll 2
   for (WriterStates& state : states) state = {joined(all(0), all(1))};
   for (size_t step = steps; step-- > 0;) {
+    hwy::Prefetch(notes.symbols + (step - std::min(step, kStepsAhead)) * kGroupLanes);
     if (notes.kinds[step] != StepKind::kNoNumbers) put_numbers(notes, step, tables, states, words);
     if (!has_escapes) continue;
 #pragma GCC unroll 2
