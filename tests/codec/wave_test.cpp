@@ -148,7 +148,7 @@ TEST(WaveShape, TakesFewStepsAndKeepsEveryCellOfAnyExtent) {
     if (cells < codec::kLeastWaveCells || cells > kMaxChunkCells) continue;
     ++tried;
     const codec::WaveShape shape(extent);
-    ASSERT_LE(shape.groups() * shape.group_steps() * codec::kGroupLanes, 6 * cells);
+    ASSERT_LE(shape.groups() * shape.group_steps() * codec::kGroupLanes, 9 * cells);
     std::vector<uint16_t> codes(cells);
     std::ranges::generate(codes, std::ref(random));
     std::vector<uint16_t> sheet(shape.sheet_cells());

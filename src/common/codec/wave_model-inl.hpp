@@ -56,6 +56,7 @@ class Cells {
   }
 
   [[nodiscard]] HWY_INLINE Prediction predict(const WaveModel& model, Shorts zone) const {
+    const Shorts level = level_of_errors();
     const Wide sums = weighted_sums(model, zone);
     Wide raised;
 #pragma GCC unroll 2
@@ -64,7 +65,6 @@ class Cells {
     const Shorts fraction = low_of(raised);
     const Shorts flip = hn::Not(sign_of(fraction));
     const Shorts distance = hn::ShiftRight<10>(fraction ^ flip) & all(31);
-    const Shorts level = level_of_errors();
     const Shorts context = hn::Min(level + all(kSplitContexts - kSplitLevels),
                                    hn::ShiftLeft<2>(level) + hn::ShiftRight<3>(distance));
     return {high_of(raised), flip, distance, hn::IfThenElse(zone != all(0), context, all(kIdleContext))};

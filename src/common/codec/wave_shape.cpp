@@ -10,7 +10,7 @@ constexpr size_t kShortestWaveAxis = 4;
 constexpr size_t kCostAsGiven = 8;
 constexpr size_t kCostOfMovedRows = 9;
 constexpr size_t kCostOfMovedCells = 12;
-constexpr size_t kCostOfFolding = 32;
+constexpr size_t kCostOfFolding = 48;
 
 }  // namespace
 
