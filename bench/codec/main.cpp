@@ -12,6 +12,9 @@ namespace tp::bench {
 namespace {
 
 constexpr std::array kCodecNames{"fast", "small", "wave", "shrunk", "lattice", "best", "zfp"};
+constexpr size_t kWave = 2;
+constexpr size_t kShrunk = 3;  // Encoded with `fast` and then recoded, like the lattice.
+constexpr size_t kLattice = 4;
 constexpr size_t kZfp = kCodecNames.size() - 1;
 
 struct Options {
@@ -104,6 +107,11 @@ bool compare(const std::vector<Field>& fields, const Options& options) {
   for (size_t i = 0; i < kZfp; ++i) {
     fmt::print("{} against ZFP: {:.1f}x the compression speed, {:.2f}x the ratio\n", kCodecNames[i],
                means[i].compress_gb_s / means[kZfp].compress_gb_s, means[i].ratio / means[kZfp].ratio);
+  }
+  for (const size_t i : {kWave, kShrunk}) {
+    fmt::print("{} against the lattice: {:.2f}x the compression speed, {:.2f}x the decompression speed\n",
+               kCodecNames[i], means[i].compress_gb_s / means[kLattice].compress_gb_s,
+               means[i].decompress_gb_s / means[kLattice].decompress_gb_s);
   }
   return std::all_of(means.begin(), means.begin() + kZfp,
                      [](const Score& mean) { return mean.wrong_cells == 0; });
