@@ -59,13 +59,17 @@ std::vector<float> rough_values(const Extent& extent) {
 // Their hashes make any change of a bit an error.
 TEST(CodecFormat, StoredModelledChunksDecodeOnEverySimdTarget) {
   constexpr Extent kRough{12, 30, 45};
-  for (const auto& [name, method, error] : {std::tuple{"lattice", 7, 0.126F}, {"interpolated", 8, 1.0F}}) {
+  for (const auto& [name, method, error, extent] : {std::tuple{"lattice", 7, 0.126F, kRough},
+                                                    {"interpolated", 8, 1.0F, kRough},
+                                                    {"wave", 9, 0.126F, kRough},
+                                                    {"wave_wide", 9, 0.0F, kRough},
+                                                    {"wave_folded", 9, 0.126F, {1, 1, cells_in(kRough)}}}) {
     const std::string chunk = stored_chunk(name);
     ASSERT_EQ(chunk.at(1), method);
     test::on_every_target([&] {
       std::vector<float> values(cells_in(kRough));
       ASSERT_TRUE(
-          decode_chunk(Dtype::kFloat32, kRough, bytes_of(chunk), std::as_writable_bytes(std::span(values))));
+          decode_chunk(Dtype::kFloat32, extent, bytes_of(chunk), std::as_writable_bytes(std::span(values))));
       EXPECT_THAT(values, testing::Pointwise(testing::FloatNear(error), rough_values(kRough)));
     });
   }

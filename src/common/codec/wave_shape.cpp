@@ -3,8 +3,11 @@
 namespace tp::codec {
 namespace {
 
-// A cell's neighbours in the plane before must have been coded at an earlier step, and each edge needs a row.
-constexpr size_t kShortestWaveAxis = 4;
+// A cell's neighbours in the plane before must have been coded at an earlier step, and each edge needs a
+// column.
+constexpr size_t kShortestFoldedRow = 4;
+// On a shorter axis most cells are at an edge, and folding predicts better.
+constexpr size_t kShortestWaveAxis = 6;
 
 // What a step counts as. Moving single cells takes time, and folding loses neighbours.
 constexpr size_t kCostAsGiven = 8;
@@ -20,7 +23,7 @@ WaveShape::WaveShape(const Extent& given) {
   is_folded = true;
   folded_length_ = given[longest];
   planes = cells_in(given) / folded_length_;
-  columns = std::max(divide_up(folded_length_, kGroupLanes), kShortestWaveAxis);
+  columns = std::max(divide_up(folded_length_, kGroupLanes), kShortestFoldedRow);
   rows = divide_up(folded_length_, columns);
   strides_ = {0, columns * strides[longest], strides[longest]};
 
