@@ -43,12 +43,16 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     return decodes;
   };
 
+  std::vector<uint8_t> body(1000 + input.size());
+  for (size_t i = 0; i < body.size(); ++i) body[i] = input[i % input.size()];
+  body[1] %= 4;  // So that the sizes of its parts mostly fit.
+  body[2] = body[4] = body[5] = 0;
   const std::array<uint8_t, 10> uniform{1, 4};
   decode(tp::codec::write_frame(
       {.method = tp::codec::Method::kWave,
        .cells = static_cast<uint32_t>(tp::cells_in(extent)),
        .escapes = size % 2 == 0 ? 100U : 0U,
-       .body = input,
+       .body = body,
        .patterns = std::as_bytes(std::span(uniform)).first(2 + tp::size_of(settings.dtype))}));
 
   const tp::Buffer fast = tp::encode_chunk(settings, extent, cells).bytes;

@@ -39,6 +39,7 @@ using Eight = std::array<Shorts, 8>;
 HWY_INLINE Shorts all(uint16_t value) { return hn::Set(kShorts, value); }
 HWY_INLINE Shorts shorts_at(const uint16_t* at) { return hn::LoadU(kShorts, at); }
 HWY_INLINE Shorts ones_where(Choice choice) { return hn::VecFromMask(kShorts, choice); }
+HWY_INLINE Choice no_lanes() { return hn::FirstN(kShorts, 0); }
 HWY_INLINE bool any(Choice choice) { return !hn::AllFalse(kShorts, choice); }
 HWY_INLINE Shorts sign_of(Shorts v) {
   return hn::BitCast(kShorts, hn::BroadcastSignBit(hn::BitCast(kSignedShorts, v)));

@@ -30,8 +30,7 @@ struct StepReader {
     for (size_t part = 0; part < kParts; ++part) {
       const Cells cells(moment, lane + part * kLanes);
       zones[part] = cells.zone();
-      escapes[part] =
-          model.has_escapes ? read_marks(cells, zones[part] != all(0), states[part]) : all(0) != all(0);
+      escapes[part] = model.has_escapes ? read_marks(cells, zones[part] != all(0), states[part]) : no_lanes();
       zones[part] = hn::IfThenZeroElse(escapes[part], zones[part]);
       coded |= zones[part];
     }

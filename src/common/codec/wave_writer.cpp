@@ -68,7 +68,7 @@ struct StepNoter {
       const Cells cells(moment, lane + part * kLanes);
       const Shorts code = shorts_at(codes + part * kLanes);
       Shorts zone = cells.zone();
-      Choice is_escape = all(0) != all(0);
+      Choice is_escape = no_lanes();
       if (model.has_escapes) {
         is_escape = hn::And(zone != all(0), code == all(kEscapeMark));
         const Shorts mark = cells.mark_context() | hn::IfThenElseZero(is_escape, all(kMarkContexts));
