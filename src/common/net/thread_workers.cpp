@@ -5,6 +5,7 @@
 
 #include "common/base/crew.hpp"
 #include "common/base/machine.hpp"
+#include "common/base/result.hpp"
 #include "common/env/courier.hpp"
 
 namespace tp::net {
@@ -13,14 +14,17 @@ namespace {
 constexpr Duration kSpareCorePoll = 200ms;
 constexpr Duration kLongestWaitForACore = 10ms;  // A few of the kernel's time slices.
 
-// Null if each of the process's cores has spare work already. Hundreds of connections may share one, and as
-// many threads would together outweigh those that are waited for, whatever their priority. So would those of
-// many processes, which shows in how long the loop's own thread waits.
-std::shared_ptr<void> take_spare_core() {
+// Hundreds of connections may share a core, and as many threads would together outweigh those that are waited
+// for, whatever their priority. So a process has at most one for each of its cores. Those of many processes
+// show in how long the loop's thread waits for a core. The error says when to try again.
+tl::expected<std::shared_ptr<void>, Duration> take_spare_core() {
   static std::atomic<unsigned> taken = 0;
-  const bool is_free = taken++ < usable_cores() && recent_wait_for_a_core() <= kLongestWaitForACore;
-  const std::shared_ptr<void> core(&taken, [](void* /*count*/) { --taken; });
-  return is_free ? core : nullptr;
+  const bool is_free = taken++ < usable_cores();
+  std::shared_ptr<void> core(&taken, [](void* /*count*/) { --taken; });
+  if (!is_free) return tl::unexpected(kSpareCorePoll);
+  const Duration wait = recent_wait_for_a_core();
+  if (wait > kLongestWaitForACore) return tl::unexpected(std::min(2 * wait, kSpareCorePoll));
+  return core;
 }
 
 class ThreadWorkers final : public Workers {
@@ -40,9 +44,10 @@ class ThreadWorkers final : public Workers {
 
  private:
   void start_spare() {
-    spare_core_ = take_spare_core();
-    spare_timer_ = spare_core_ ? 0 : loop_.at(loop_.now() + kSpareCorePoll, [this] { start_spare(); });
-    if (!spare_core_) return;
+    const auto core = take_spare_core();
+    spare_timer_ = core ? 0 : loop_.at(loop_.now() + core.error(), [this] { start_spare(); });
+    if (!core) return;
+    spare_core_ = *core;
     start(Lane::kSpare, std::move(spare_.front().first), [this] {
       const std::function<void()> done = std::move(spare_.front().second);
       spare_.pop_front();
