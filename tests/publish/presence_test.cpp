@@ -39,6 +39,16 @@ TEST_F(Confirming, OnePausedHolderCostsNoTime) {
   }
 }
 
+TEST_F(Confirming, OneHolderThatAnswersIsTheOnlyOneAskedForAllThatItHolds) {
+  const Instant began = asker.loop.now();
+  const auto held_by = [&](size_t first, size_t second) {
+    return HeldBlock{{}, {pool.incarnation(first), pool.incarnation(second)}};
+  };
+  EXPECT_EQ(outcome({held_by(0, 1), held_by(2, 0), held_by(4, 3)}, 1s, 100ms), std::vector<bool>(3, true));
+  for (const size_t number : {0, 1, 2, 3, 4})
+    EXPECT_EQ(presence.answer_since(pool.incarnation(number), began) != nullptr, number % 3 == 0) << number;
+}
+
 TEST_F(Confirming, AnAnswerDoesNotOutliveItsProcess) {
   ASSERT_TRUE(is_confirmed(20ms));
   for (const size_t number : {0, 1}) pool.destroy(number);

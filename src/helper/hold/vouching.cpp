@@ -6,6 +6,10 @@
 namespace tp {
 namespace {
 
+// One holder's answer confirms a block, and each question costs both helpers as much as a small block does.
+// So the other holders are asked only if the likeliest has not answered in this time.
+constexpr Duration kTimeForOneHolder = kQueueSlack / 10;
+
 // Whether each record of the step that the bequest may be about is still with a helper that has answered
 // since then. Heirs may have heirs. At each handing on, too few of them must be silent to have had all
 // copies.
@@ -75,7 +79,8 @@ class Confirmation {
       if (count > 0) deadline = std::min(deadline, now + std::max(kLeastLate, kLateFactor * (now - came_)));
       if (count == blocks_.size() || now >= deadline) co_return confirmed_;
       if (!std::exchange(listens, true)) scope_.spawn(listen());
-      co_await changed_.until(deadline);
+      co_await changed_.until(
+          now < began_ + kTimeForOneHolder ? std::min(began_ + kTimeForOneHolder, deadline) : deadline);
     }
   }
 
@@ -104,6 +109,20 @@ class Confirmation {
     return std::ranges::any_of(holders, has_it) || std::ranges::any_of(holders, has_seen_to_it);
   }
 
+  // Of the holders whose answer alone should do: this helper, or one that is asked for other blocks, or the
+  // first. Empty once all are to be asked.
+  std::optional<Incarnation> likeliest_of(const Holders& holders) {
+    if (node_.loop.now() - began_ >= kTimeForOneHolder) return std::nullopt;
+    const auto cost = [&](Incarnation holder) {
+      const bool is_doubtful =
+          presence_.is_overdue(holder) || (holder != holders.front() && presence_.has_had_parity(holder));
+      return std::tuple(is_doubtful, holder != node_.self.incarnation, !likeliest_.contains(holder));
+    };
+    const Incarnation holder = *std::ranges::min_element(holders, {}, cost);
+    if (std::get<0>(cost(holder)) || answer_of(holder) != nullptr) return std::nullopt;
+    return *likeliest_.insert(holder).first;
+  }
+
   void look() {
     const bool first_holders_are_late = node_.loop.now() - began_ >= kQueueSlack;
     Witnesses witnesses(node_, presence_, step_, began_);
@@ -113,8 +132,9 @@ class Confirmation {
       if (confirmed_[i]) continue;
       const Holders& holders = blocks_[i].holders;
       const bool first_is_overdue = presence_.is_overdue(holders.front());
+      const std::optional<Incarnation> likeliest = likeliest_of(holders);
       for (const Incarnation holder : holders) {
-        presence_.ask(holder, began_);
+        if (likeliest.value_or(holder) == holder) presence_.ask(holder, began_);
         if (being_asked_.contains(holder)) continue;
         const bool has_answered = answer_of(holder) != nullptr;
         bool is_due = has_answered;
@@ -148,6 +168,7 @@ class Confirmation {
   std::vector<bool> confirmed_ = std::vector<bool>(blocks_.size());
   Instant came_;
   Instant began_ = node_.loop.now();
+  std::set<Incarnation> likeliest_;
   std::set<Incarnation> being_asked_;
   Bell changed_{node_.loop};
   Scope scope_;
