@@ -61,7 +61,7 @@ void Line::return_buffers() const {
 
 std::shared_ptr<void> Line::watched_call() {
   if (calls_.use_count() == 1) waits_since_ = loop_.now();
-  if (!std::exchange(watching_, true)) scope_.spawn(watch());
+  if (!watch_ || watch_->running() == 0) watch_.emplace().spawn(watch());
   return calls_;
 }
 
@@ -104,7 +104,6 @@ Task<> Line::watch() {
     }
     left = calls_.use_count() == 1 ? 0ms : std::max(patience_left() - kLongestHold, kRetryPause);
   }
-  watching_ = false;
 }
 
 }  // namespace tp

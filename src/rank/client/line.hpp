@@ -64,6 +64,8 @@ class Line {
     end.rpc->call(end.link, request, {.patience = kForEver, .payload = std::move(payload)},
                   [this, end, waiting, done = std::move(done)](auto reply) {
                     if (waiting && reply) has_answered_ = true;
+                    // It was the last, so the watch would only wake an idle rank.
+                    if (waiting && reply && calls_.use_count() == 2) watch_.reset();
                     // Whatever ended the link, such as a stranger at its address, is no word of the pool's.
                     if (waiting && !reply && !end.rpc->is_open(end.link))
                       reply.error().code = Code::kUnavailable;
@@ -96,8 +98,7 @@ class Line {
   Instant excused_;  // The uplink's silence.
   uint32_t beats_every_ = 1;
   bool lacks_cores_ = false;
-  bool watching_ = false;
-  Scope scope_;
+  std::optional<Scope> watch_;
 };
 
 }  // namespace tp

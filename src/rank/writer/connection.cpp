@@ -4,6 +4,7 @@
 #include "common/protocol/check.hpp"
 #include "common/protocol/run_ends.hpp"
 #include "rank/writer/thread.hpp"
+#include "rank/writer/waiting.hpp"
 
 namespace tp {
 
@@ -34,12 +35,20 @@ void Connection::open(Declaration declaration, Duration timeout, bool awaits_sto
       std::move(done));
 }
 
+std::function<void(Connection::Done<SendReport>)> Connection::sending(Session::RunHandle run,
+                                                                      OutgoingBlock block, Instant called) {
+  return [this, run, block = std::move(block), called](auto answer) mutable {
+    session_->send(run, std::move(block), called, std::move(answer));
+  };
+}
+
 void Connection::send(Session::RunHandle run, OutgoingBlock block, Instant called, Done<SendReport> done) {
-  call<SendReport>(
-      [this, run, block = std::move(block), called](auto answer) mutable {
-        session_->send(run, std::move(block), called, std::move(answer));
-      },
-      std::move(done));
+  call(sending(run, std::move(block), called), std::move(done));
+}
+
+Result<SendReport> Connection::send_and_wait(Session::RunHandle run, OutgoingBlock block, Instant called) {
+  return wait_for_answer<SendReport>(
+      [&](Done<SendReport> done) { call(sending(run, std::move(block), called), std::move(done), true); });
 }
 
 void Connection::note_begun(Session::RunHandle run, StepIndex step, int64_t number) {
@@ -76,13 +85,13 @@ template void Connection::ask(Declaration, CloseRun, Duration, Done<NoReply>);
 
 void Connection::stop() {
   std::call_once(joined_, [this] {
-    loop_->post([this] { loop_->stop(); });
+    lent_.stop();
     thread_.join();
   });
 }
 
 template <class T>
-void Connection::call(std::function<void(Done<T>)> start, Done<T> done) {
+void Connection::call(std::function<void(Done<T>)> start, Done<T> done, bool caller_waits) {
   std::unique_lock lock(mutex_);
   if (stopped_) {
     lock.unlock();
@@ -97,14 +106,21 @@ void Connection::call(std::function<void(Done<T>)> start, Done<T> done) {
     }
     done(std::move(result));
   };
+  // Other calls must not come to depend on this caller's priority.
+  const bool is_alone = unanswered_.size() == 1;
   lock.unlock();
-  loop_->post([start = std::move(start), answer = std::move(answer)]() mutable { start(std::move(answer)); });
+  auto work = [start = std::move(start), answer = std::move(answer)]() mutable { start(std::move(answer)); };
+  if (!caller_waits || !is_alone) return loop_->post(std::move(work));
+  lent_.post_and_run(std::move(work), [this, id] {
+    const std::lock_guard looking(mutex_);
+    return !unanswered_.contains(id) || unanswered_.size() > 1;
+  });
 }
 
 void Connection::serve() {
   Error why{Code::kClosed, "the connection was closed before the pool answered"};
   try {
-    loop_->run();
+    lent_.run();
   } catch (const std::exception& error) {  // Letting it go would end the application.
     why.message = fmt::format("the connection failed: {}", error.what());
   }
