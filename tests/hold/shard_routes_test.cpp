@@ -94,6 +94,13 @@ TEST_F(Shards4, AShardThatIsAboutAsBusyAsTheOthersIsNeitherLateNorRested) {
   EXPECT_GT(routes.late_after(1, kPack, now), 5s);
 }
 
+TEST_F(Shards4, WritesMayTakeAsLongAsIsUsualOnlyWhileAShardAnswers) {
+  for (int pack = 0; pack < 32; ++pack) write(pack % 4, 6s);
+  probe_all_but(1);
+  EXPECT_GT(routes.hung_after(kPack, now), 12s);
+  EXPECT_EQ(routes.hung_after(kPack, now + 5s), 0s);
+}
+
 TEST_F(Shards4, ASlowShardDoesNotSetItsOwnStandard) {
   const Duration allowed = routes.late_after(1, kPack, now);
   for (int i = 0; i < 20; ++i) write(1, 10s);

@@ -146,7 +146,11 @@ bool ShardRoutes::has_stopped(ShardId shard, Instant now) const {
 }
 
 Duration ShardRoutes::hung_after(uint64_t bytes, Instant now) const {
-  return is_sharded() ? 2 * late_after(kCatalog, bytes, now) : 0s;
+  const auto answers = [now](const Known& shard) {
+    return shard.probes.ended && !shard.probes.has_failed && now < *shard.probes.ended + kMemory;
+  };
+  return std::ranges::any_of(shards_ | std::views::values, answers) ? 2 * late_after(kCatalog, bytes, now)
+                                                                    : 0s;
 }
 
 Duration ShardRoutes::late_after(ShardId shard, uint64_t bytes, Instant now) const {

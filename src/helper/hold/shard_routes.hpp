@@ -32,7 +32,8 @@ class ShardRoutes {
   [[nodiscard]] Duration late_after(ShardId shard, uint64_t bytes, Instant now) const;
   // Whether it leaves a probe unanswered for so long that a write to it need not be awaited.
   [[nodiscard]] bool has_stopped(ShardId shard, Instant now) const;
-  // How long a holder's writes may go without an end before another holder could do better. Zero if unknown.
+  // How long a holder's writes may go without an end before another holder could do better. Zero unless a
+  // shard has lately answered a probe, since this helper's own way to the store may be what fails.
   [[nodiscard]] Duration hung_after(uint64_t bytes, Instant now) const;
 
   void note_chosen(ShardId shard, uint64_t bytes);

@@ -13,6 +13,7 @@ class ShardWatch {
   explicit ShardWatch(Node& node) : node_(node) {}
 
   [[nodiscard]] ShardRoutes& routes() { return routes_; }
+  [[nodiscard]] const ShardRoutes& routes() const { return routes_; }
   // Call it before the first use of routes(). It asks no server.
   Task<Result<>> learn_table();
   // Sends the probes that are due, and does not wait for them.

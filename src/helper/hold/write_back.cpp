@@ -15,11 +15,14 @@ using Needs = ShardWatch::Needs;
 // A small pack takes the time of its requests, and little memory. So more may be on their way.
 constexpr int kWritersOfSmallPacks = 12;
 constexpr uint64_t kSmallPackBytes = uint64_t{512} << 10;
+// Those writers also serve a run that has little here, or it would wait for others' large packs to end.
+constexpr uint64_t kLightRunBytes = uint64_t{4} << 20;
+constexpr size_t kMostStepsOfALightRun = 8;
 constexpr Duration kIntakePoll = 20ms;
 constexpr Duration kMayBePublished = 5s;  // The step of a record of this age.
 constexpr Duration kRewritePause = 500ms;
 constexpr Duration kRecoveryWait = 200ms;  // For the step's other records to be read.
-constexpr Duration kFlushLimit = 5s;       // Then the assembler turns to the other holders.
+constexpr Duration kFlushLimit = 5s;       // At least. Then the assembler turns to the other holders.
 // Packs that an assembler waits for go ahead of the rest, and among themselves in the order of asking.
 constexpr Duration kHeadStart = 24h;
 
@@ -159,12 +162,22 @@ void WriteBack::requeue(const StepName& step, Pending& pending) {
   const bool may_yield = !pending.urgent && !pending.queue.empty();
   schedule_.set(step, node_.directory.owner_of(step.run),
                 {due, may_yield ? std::max(due, pending.queue.front()->since + kLongestYield) : due,
-                 pending.awaited && !pending.behind, pending.bytes <= kSmallPackBytes});
+                 pending.awaited && !pending.behind, pending.bytes <= kSmallPackBytes || is_light(step.run)});
   const auto next = pending_.upper_bound(step);
   if (next == pending_.end() || next->first.run != step.run) return;
   if (std::exchange(next->second.behind, pending.awaited) == pending.awaited) return;
   if (next->second.awaited) next->second.due = node_.loop.now() - kHeadStart;
   requeue(next->first, next->second);
+}
+
+bool WriteBack::is_light(const RunId& run) const {
+  uint64_t bytes = 0;
+  size_t steps = 0;
+  for (auto one = pending_.lower_bound({run, 0}); one != pending_.end() && one->first.run == run; ++one) {
+    bytes += one->second.bytes + one->second.bytes_in_packs;
+    if (bytes > kLightRunBytes || ++steps > kMostStepsOfALightRun) return false;
+  }
+  return true;
 }
 
 Duration WriteBack::wait_of(const StepName& step, const Pending& pending) const {
@@ -207,9 +220,14 @@ Task<> WriteBack::run_writer(Takes takes) {
   }
 }
 
+Duration WriteBack::flush_limit() const {
+  const uint64_t bytes = bytes_in_packs_ / std::max(writes_, 1);
+  return std::max(kFlushLimit, shards_.routes().hung_after(bytes, node_.loop.now()));
+}
+
 bool WriteBack::is_stuck() const {
   const Instant now = node_.loop.now();
-  return store_error_ || store_full() || (writes_ > 0 && now >= last_move_ + kFlushLimit);
+  return store_error_ || store_full() || (writes_ > 0 && now >= last_move_ + flush_limit());
 }
 
 // While helpers are full, a block that finds room on only one is busy, and is left there. So is each further
@@ -232,6 +250,7 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   uint64_t bytes = 0;
   for (const HeldRef& held : mine) bytes += held->size;
   schedule_.charge(step, bytes, node_.loop.now());
+  pending.bytes_in_packs += bytes;
   requeue(step, pending);
   if (mine.empty()) co_return;
   if (writes_++ == 0) last_move_ = node_.loop.now();
@@ -240,6 +259,7 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   const Next next = co_await try_pack(step, mine, awaited, awaited && !pending.behind);
   for (const HeldRef& held : mine) held->is_in_a_pack = false;
   bytes_in_packs_ -= bytes;
+  pending.bytes_in_packs -= bytes;
   --writes_;
   written_.notify();
   if (std::ranges::all_of(mine, is_gone)) co_return;
@@ -512,7 +532,7 @@ Task<> WriteBack::answer_flush(Flush request, std::vector<HeldRef> awaited, Call
   // Writes that hang must not cost each later step the whole limit again.
   Instant moved = writes_ > 0 ? last_move_ : node_.loop.now();
   for (const uint64_t failures = failures_;;) {
-    co_await written_.until(moved + kFlushLimit);
+    co_await written_.until(moved + flush_limit());
     // The asker may have asked their keepers before they had them, and must not take them for lost.
     if (std::ranges::any_of(awaited, [](const HeldRef& held) { return is_gone(held) && !held->stored; }))
       co_return caller.refuse({Code::kUnavailable, "it has left records to other helpers"});
@@ -525,7 +545,7 @@ Task<> WriteBack::answer_flush(Flush request, std::vector<HeldRef> awaited, Call
     if (done > 0 || (pending != pending_.end() && pending->second.awaited &&
                      (!pending->second.resting || !lacking_ballast_.empty())))
       moved = std::max(moved, last_move_);
-    if (failures_ > failures || node_.loop.now() >= moved + kFlushLimit)
+    if (failures_ > failures || node_.loop.now() >= moved + flush_limit())
       co_return caller.refuse(store_error_.value_or(Error{Code::kUnavailable, "the store is slow"}));
   }
   caller.reply(packs_.answer(request));

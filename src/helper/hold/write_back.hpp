@@ -61,6 +61,7 @@ class WriteBack {
     std::deque<HeldRef> queue;      // In no pack yet. Some may be gone.
     uint64_t bytes = 0;             // Of those.
     uint64_t first_copy_bytes = 0;  // What they add to the store, if every packer writes its own.
+    uint64_t bytes_in_packs = 0;    // That are being written.
     Instant due = Instant::max();
     bool whole = false;    // No remainder waits for more.
     bool urgent = false;   // It does not yield to intake.
@@ -72,6 +73,8 @@ class WriteBack {
 
   void enqueue(Pending& pending, const HeldRef& held);
   void requeue(const StepName& step, Pending& pending);
+  [[nodiscard]] bool is_light(const RunId& run) const;
+  [[nodiscard]] Duration flush_limit() const;
   [[nodiscard]] Duration wait_of(const StepName& step, const Pending& pending) const;
   [[nodiscard]] const std::deque<HeldRef>* queue_for_a_head_start(const StepName& step) const;
   Task<std::optional<PackPlace>> place_for_a_head_start(StepName step, uint64_t bytes);
