@@ -5,8 +5,9 @@
 namespace tp {
 
 Trouble Depot::why_not_stored() const {
+  const std::optional<Error>& error = write_back_.store_error();
+  if (write_back_.store_failing() && error) return store_trouble(*error);
   if (write_back_.store_full()) return {WaitCause::kStoreFull, "it has no room for the next pack"};
-  if (write_back_.store_failing()) return {WaitCause::kStoreFails, "it has refused the last pack"};
   return {};
 }
 

@@ -49,6 +49,7 @@ class WriteBack {
   [[nodiscard]] bool store_full() const { return !lacking_room_.empty(); }
   // What senders have chosen this helper to pack, and is in no pack yet.
   [[nodiscard]] std::map<RunId, WaitingBytes> to_pack() const;
+  [[nodiscard]] const std::optional<Error>& store_error() const { return store_error_; }
   [[nodiscard]] const StoreRoom& room() const { return room_; }
   [[nodiscard]] ShardWatch& shards() { return shards_; }
   [[nodiscard]] StoreRoom& room() { return room_; }
