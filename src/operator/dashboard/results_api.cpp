@@ -93,6 +93,7 @@ Result<std::string> run_json(const Reader& reader, const Query& query) {
   const Result<Run> run = find_run(reader, query);
   if (!run) return fail(run.error());
   return list_steps(run->store(), run->info()).map([&](std::vector<StepState>&& present) {
+    const size_t deleted = std::ranges::count(present, StepState::kDeleted);
     // A dropped step is shown by its summary. If those are damaged, the others are shown all the same.
     std::ignore = read_summaries(run->store(), run->id(), {0, present.size()}, SummaryParts::kDates,
                                  [&](const StoredSummary& summary) {
@@ -101,6 +102,7 @@ Result<std::string> run_json(const Reader& reader, const Query& query) {
                                  });
     Json json = describe(run->info());
     json["published"] = present.size();
+    json["deleted"] = deleted;
     json["kept"] = kept_ranges(present);
     json["series"] = series_of(reader, run->id());
     return json_text(json);

@@ -160,7 +160,7 @@ async function loadWanted(signal) {
   signal.throwIfAborted();
   const query = { name: listed.name, run: listed.run, uid: listed.uid, index: position.value, field: field.value };
   remember("step", { key: listed.key, field: field.value, index: position.value, follow: follow.checked });
-  const wanted = JSON.stringify(kept.length ? query : [listed.published, listed.series]);
+  const wanted = JSON.stringify(kept.length ? [query, listed.deleted] : [listed.published, listed.series]);
   if (wanted === shown) return false;
   if (kept.length === 0) update(byId("step-name"));
   let parts = [element("p", "dim", listed.published > 0 ? "All its steps are deleted." : "No step is published.")];
@@ -171,7 +171,9 @@ async function loadWanted(signal) {
     signal.throwIfAborted();
     if (listed.writers) offerFields(step);
     if (field.value !== query.field) return true;
-    parts = await describeField(query, Object.hasOwn(step.fields, query.field) && step.fields[query.field], signal);
+    const notes = step.kept ? [] : [element("p", "dim", "This step is dropped. Only its summary is left."), ...parts.slice(1)];
+    const result = Object.hasOwn(step.fields, query.field) && step.fields[query.field];
+    parts = [...notes, ...(await describeField(query, result, signal))];
     signal.throwIfAborted();
     update(byId("step-name"), `Step ${step.step}${step.time === null ? "" : `, t = ${figure(step.time, 12)}`}`);
   }
