@@ -212,6 +212,29 @@ def test_a_run_does_not_go_on_in_a_bucket_that_has_gone_back_by_its_last_step(ma
         pool.down()
 
 
+def test_a_snapshot_that_the_pool_has_written_to_can_be_merged_into_the_real_store(make_pool, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", bucket.location)
+        jet, wake = open_run(pool.file, run="r"), open_run(pool.file, "wake", run="r")
+        save(jet, 0)
+        paths = RunPaths(bucket, "jet", "r")
+        wait_until(lambda: any(run["published"] for run in pool.status()["simulations"]), what="the step")
+        with bucket.lock:
+            real, of_step = bucket.objects, (str(paths.manifest(0)), str(paths.step(0)))
+            bucket.objects = {key: body for key, body in real.items() if not key.startswith(of_step)}
+        save(jet, 1)
+        save(wake, 0)
+        assert_published(bucket.location, [0], "wake")
+        pool.down()
+        assert not paths.published()
+        bucket.objects = bucket.objects | real
+        pool.run("fsck")
+        save(open_run(pool.up().file, run="r"), 2)
+        assert_published(bucket.location, [0, 1, 2])
+        assert_published(bucket.location, [0], "wake")
+        pool.down()
+
+
 def test_a_copy_that_lacks_only_a_killed_pool_s_last_step_is_refused(cluster, tmp_path):  # noqa: F811
     cluster.start(*SEEDS)
     run = open_run(cluster.file, run="r")
