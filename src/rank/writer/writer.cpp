@@ -157,7 +157,7 @@ void Writer::work_in_background() {
       ask_for_index(std::move(lock));
     } else if (!copies_.empty()) {
       prepare_copy(std::move(lock));
-    } else if (!parts_.empty()) {
+    } else if (!parts_.empty() && !is_building_) {
       build_next_part(std::move(lock));
     } else {
       work_.wait_until(lock, std::min(work_due_, errands_.next_due()));

@@ -188,7 +188,9 @@ class Writer {
   Result<> make_way(Seated seat, const AttemptRef& attempt, const StepPiece& piece);
   // Follows every change to a seat's steps.
   void seek_index(Seated seat);
+  // The caller must then notify work_.
   void build_later(Seated seat, PartJob job);
+  [[nodiscard]] bool awaits_only_a_small_part() const;
   // Has the ending built, if the attempt is still open. Null if it is saved.
   Result<AttemptRef> stop_taking(Seated seat, uint64_t serial);
   // A run whose puts wait in vain, if that is so for all that have any.
@@ -213,6 +215,7 @@ class Writer {
   RoomClaims claims_;
   std::deque<Copy> copies_;
   std::deque<std::pair<Seated, PartJob>> parts_;
+  bool is_building_ = false;  // Parts are built in order, and one at a time.
   std::deque<std::pair<Seated, IndexQuestion>> index_questions_;
   Errands errands_;
   bool closed_ = false;

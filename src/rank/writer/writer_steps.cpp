@@ -174,6 +174,7 @@ Result<> Writer::make_way(Seated seat, const AttemptRef& attempt, const StepPiec
   return attempt->cutter.check_limits(piece).map([&] {
     if (!attempt->cutter.is_full_for(piece)) return;
     build_later(seat, seat.steps->cut_part(attempt, gettid()));
+    work_.notify_one();
   });
 }
 
@@ -213,7 +214,12 @@ void Writer::ask_for_index(Lock lock) {
 void Writer::build_later(Seated seat, PartJob job) {
   parts_.emplace_back(seat, std::move(job));
   seek_index(seat);
-  work_.notify_one();
+}
+
+// Handing that to another thread and waiting for it would cost more than building it.
+bool Writer::awaits_only_a_small_part() const {
+  return !is_building_ && parts_.size() == 1 &&
+         parts_.front().second.raw.held_bytes <= 2 * Cutter::kSharedSlabBytes;
 }
 
 Result<> Writer::add_attributes(Seated seat, uint64_t serial, Attributes attributes) {
@@ -238,6 +244,7 @@ Result<AttemptRef> Writer::stop_taking(Seated seat, uint64_t serial) {
 Result<> Writer::submit_step(Seated seat, uint64_t serial) {
   Lock lock(mutex_);
   return stop_taking(seat, serial).map([&](const AttemptRef& attempt) {
+    work_.notify_one();
     if (!attempt || attempt->state != StepAttempt::State::kHeld) return;
     seat.run->watch.took({attempt->index, seat.steps->seat()});
     seat.steps->queue(attempt, gettid());
@@ -251,6 +258,11 @@ Result<SendReport> Writer::end_step(Seated seat, uint64_t serial) {
   const Result<AttemptRef> found = stop_taking(seat, serial);
   if (!found) return fail(found.error());
   if (!*found) return SendReport{Outcome::kSaved};
+  if (awaits_only_a_small_part()) {
+    build_next_part(std::move(lock));
+    lock = Lock(mutex_);
+  }
+  if (!parts_.empty()) work_.notify_one();
   StepAttempt& attempt = **found;
   const auto tell = [&](SendReport report) { return seat.steps->tell(attempt, std::move(report)); };
   std::optional<Result<SendReport>> answer;
@@ -324,6 +336,7 @@ void Writer::build_next_part(Lock lock) {
   const bool is_last = !job.ticket;
   const PartPlace place{seat.run->declaration.id, attempt.index, attempt.number, seat.steps->seat(),
                         job.raw.n};
+  is_building_ = true;
   lock.unlock();
 
   // Only this thread writes the attempt's digests, and nobody reads them before its ending is built.
@@ -344,6 +357,8 @@ void Writer::build_next_part(Lock lock) {
   job.catalog.reset();
 
   lock.lock();
+  is_building_ = false;
+  if (!parts_.empty()) work_.notify_one();
   seat.steps->built(job, std::move(part));
   seek_index(seat);
   const size_t usable = usable_buffer_bytes(*seat.run);
