@@ -114,7 +114,7 @@ def test_a_step_that_no_writer_has_ended_is_shown(make_pool, connect):
     pool = make_pool()
     step = connect(pool.file).open("jet", writer=0, writers=1).step(0)
     step.put("u", np.ones(3_000_000))
-    wait_until(lambda: "the next step: 0 of 1 writers have ended it" in pool.run("status").stdout)
+    wait_until(lambda: "step 0: 0 of 1 writers have ended it" in pool.run("status").stdout)
     assert pool.status()["healthy"]
     with page_of(pool) as page:
         await_text(page, "#open-steps", "0 of 1 writers have ended it")

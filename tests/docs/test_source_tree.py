@@ -46,7 +46,8 @@ def test_a_group_includes_only_those_that_it_may():
     assert not strays
 
 
-DEFINITION = re.compile(r"(?:struct|class|union|enum class|enum) (?:\[\[\w+]] )?(\w+)(?: final)? [:{]")
+DEFINITION = re.compile(r"(?:struct|class|union|enum class|enum) (?:\[\[\w+]] )?(\w+)(?: final)? [:{]"
+                        r"(?! \w+;)")  # An enum may be declared ahead, with its base.
 
 
 def types_defined_in(source: str) -> Iterator[str]:
