@@ -39,7 +39,9 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [An uplink keeps to its job's share of a machine](uplink-keeps-to-its-job.md)
 - [A crowd's small blocks share pieces](small-blocks-share-pieces.md)
 - [Whom to serve first](whom-to-serve-first.md)
-- [A record shrinks while it waits](shrinking-while-waiting.md)
+- [A record shrinks while it waits](shrinking-while-waiting.md). **Partly superseded** by [shrinking-only-where-it-pays](shrinking-only-where-it-pays.md): when it does.
+- [Shrinking only where it pays](shrinking-only-where-it-pays.md)
+- [What a block costs its sender](what-a-block-costs-its-sender.md)
 - [The slowest sender](slowest-sender.md)
 - [Parity instead of a second copy](parity.md). **Partly superseded** by [open-stripes](open-stripes.md): forming a stripe.
 - [Stripes that fill as records leave](open-stripes.md)
