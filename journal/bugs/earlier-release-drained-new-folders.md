@@ -9,3 +9,8 @@
 **Test.** `test_a_folder_has_an_id_that_earlier_releases_refuse` in `tests/cli/test_folder_identity.py`.
 
 **Cost.** Going back to an earlier release takes a drain and new folders.
+
+## Again with release 0.3.1
+
+That release writes the newline itself, so it still took a later folder. Its `down` on a killed pool of this release deleted the folders, and the saved blocks of two steps were never published.
+The id now ends with two newlines, which 0.3.1 refuses as a later release's. Releases from this one on go by the pool's [level](../../docs/upgrading.md#under-running-jobs).

@@ -123,11 +123,12 @@ def test_stores_with_empty_markers_do_not_pass_for_each_other(cluster, tmp_path)
 
 
 def test_a_folder_has_an_id_that_earlier_releases_refuse(cluster):
-    """They take the whole file for the id, and allow no newline in one."""
+    """Release 0.3.1 allows one newline after it, and those before none."""
     leave_half_built(cluster)
     (cluster.dir / "s1/id").write_text("s1")
+    (cluster.dir / "s2/id").write_text("s2\n")
     assert_goes_on(cluster)
-    assert [(cluster.dir / name / "id").read_text() for name in SEEDS] == ["s1\n", "s2\n", "s3\n"]
+    assert [(cluster.dir / name / "id").read_text() for name in SEEDS] == [f"{name}\n\n" for name in SEEDS]
 
 
 def spawn_namesake(cluster, name):

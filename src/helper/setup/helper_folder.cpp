@@ -20,8 +20,9 @@ namespace fs = std::filesystem;
 
 constexpr std::array<std::string_view, 4> kPhaseNames = {"starting", "serving", "draining", "drained"};
 
-// Earlier releases take it for part of the id, which they then refuse.
-constexpr std::string_view kIdEnd = "\n";
+// Release 0.3.1 refuses any end but its own. Those before take it for part of the id, which they then refuse.
+constexpr std::string_view kIdEnd = "\n\n";
+constexpr std::string_view kEarlierIdEnd = "\n";
 
 std::string phase_line(HelperPhase phase) {
   return fmt::format("{} {}\n", getpid(), kPhaseNames.at(static_cast<size_t>(phase)));
@@ -115,7 +116,8 @@ Result<HelperId> claim_helper_folder(const fs::path& folder, const HelperId& wan
 Result<HelperId> read_helper_id(const fs::path& folder) {
   return read_small_file(folder / "id").and_then([&](const std::string& text) -> Result<HelperId> {
     const size_t end = text.find('\n');
-    if (end == std::string::npos || text.substr(end) == kIdEnd) return text.substr(0, end);
+    if (end == std::string::npos || text.substr(end) == kIdEnd || text.substr(end) == kEarlierIdEnd)
+      return text.substr(0, end);
     return fail(Code::kConflict, "{} is damaged, or from a later release", (folder / "id").string());
   });
 }

@@ -1,7 +1,7 @@
 // A helper's folder.
 //
 //   lock                held by the helper while it runs
-//   id                  whose journals these are, and a newline for which earlier releases refuse the folder
+//   id                  whose journals these are, and two newlines, for which earlier releases refuse it
 //   member              the number by which ledgers know the folder: see folder_id.hpp
 //   pool, store         whom it serves: see allegiance.hpp
 //   place, count        where it is, and how far its store had come: see folder_place.hpp, store_counter.hpp
