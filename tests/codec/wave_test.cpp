@@ -79,7 +79,7 @@ TYPED_TEST(Wave, ComesNearTheLatticeOnEveryShapeAndWidthOfCodes) {
   }
 }
 
-TYPED_TEST(Wave, IsWhatShrinkingGivesAndNeverWhatBestDoes) {
+TYPED_TEST(Wave, IsWhatShrinkingGivesAndBestKeepsTheLattice) {
   auto sample = noisy_sample<TypeParam>({20, 40, 50}, 1e-3);
   const Buffer shrunk = shrink_chunk(sample.settings.dtype, sample.extent, sample.encode().bytes);
   sample.settings.mode = CodecMode::kWave;
@@ -98,6 +98,13 @@ TYPED_TEST(Wave, KeepsACellWhoseCodeIsTheMarkOfAnEscape) {
     const Buffer wave = checked_on_every_target(sample.settings, sample.extent, sample.bytes());
     EXPECT_GT(codec::read_frame({codec::cells_of<uint8_t>(wave.span()), wave.size()}).value().escapes, 1);
   }
+}
+
+TEST(WaveCells, IsWhatBestGivesCodesThatAreTooWideForTheLattice) {
+  auto sample = noisy_sample<double>({20, 40, 50}, 1e-3);
+  sample.settings.error = 1e-12;
+  sample.settings.mode = CodecMode::kBest;
+  EXPECT_EQ(sample.encode().bytes.text()[1], kWaveMethod);
 }
 
 TEST(WaveCells, KeepsIntegersThatJumpOverTheirWholeRange) {

@@ -35,8 +35,12 @@ Buffer shrink_codes(Dtype dtype, const Extent& extent, Buffer shortest, TightCod
     if (recoded.size() < shortest.size()) shortest = Buffer::copy_of(recoded);
   }
   if (shortest.size() < kLeastLatticeBytes) return shortest;
-  const bool takes_wave = coding == TightCoding::kWave && header.cells >= kLeastWaveCells;
-  const Buffer tight = (takes_wave ? write_wave_chunk : write_lattice_chunk)(dtype, extent, header, decoded);
+  const bool fits_wave = header.cells >= kLeastWaveCells;
+  Buffer tight;
+  if (coding == TightCoding::kLattice || !fits_wave)
+    tight = write_lattice_chunk(dtype, extent, header, decoded);
+  // Also for codes that are too wide for the lattice.
+  if (tight.empty() && fits_wave) tight = write_wave_chunk(dtype, extent, header, decoded);
   return !tight.empty() && tight.size() < shortest.size() ? tight : shortest;
 }
 
