@@ -70,7 +70,8 @@ Buffer write_wave_as(const ChunkHeader& header, const Extent& extent, ByteSpan d
   }
 
   std::span<Code> rests(memory.rests.as<Code>(), header.cells);
-  if constexpr (sizeof(Code) > 2) take_rests(codes, {middles.data(), shift, escapes > 0}, rests.data());
+  if constexpr (sizeof(Code) > 2)
+    take_rests(codes, {middles.data(), extent, shift, escapes > 0}, rests.data());
   // A cell whose code happens to be the mark becomes an escape.
   if (escapes > 0 && wraps) {
     runs = runs_of_marks(middles);
@@ -124,7 +125,7 @@ std::optional<std::span<uint32_t>> read_wave_codes(const Extent& extent, bool ha
                       std::as_bytes(body.rests), std::as_writable_bytes(rests)))
       return std::nullopt;
     std::ranges::copy(rests, codes.begin());
-    add_middles({middles.data(), shift, has_escapes}, codes);
+    add_middles({middles.data(), extent, shift, has_escapes}, codes);
   }
   return has_escapes ? runs_of_marks(middles) : std::span<uint32_t>();
 }

@@ -27,18 +27,28 @@ unsigned shift_for(std::span<const Code> codes, const Extent& extent) {
 
 // `code_at(cell, guess)` returns the cell's code.
 template <class Code, class CodeAt>
-void follow_middles(const Middles middles, size_t cells, CodeAt code_at) {
+void follow_middles(const Middles middles, CodeAt code_at) {
   const unsigned shift = middles.shift % (8 * sizeof(Code));
   const Code half = Code{1} << shift >> 1;
-  Code top = 0;
-  for (size_t cell = 0; cell < cells; ++cell) {
+  // Returns the bits from the middle up, given those of a neighbour.
+  const auto follow = [=](size_t cell, Code top) {
     const uint16_t middle = middles.codes[cell];
-    if (middles.has_marks && middle == kEscapeMark) continue;
+    if (middles.has_marks && middle == kEscapeMark) return top;
     top += static_cast<int16_t>(middle - top);
     // Mostly it was right, and the next cell need not wait to know.
     if (const Code found = (code_at(cell, top << shift) + half) >> shift; (found ^ top) << shift != 0)
         [[unlikely]]
-      top = found;
+      return found;
+    return top;
+  };
+  Code of_plane = 0;
+  for (size_t z = 0, cell = 0; z < middles.extent[0]; ++z) {
+    Code of_row = of_plane;
+    for (size_t y = 0; y < middles.extent[1]; ++y) {
+      Code top = of_row = follow(cell++, of_row);
+      if (y == 0) of_plane = top;
+      for (size_t x = 1; x < middles.extent[2]; ++x) top = follow(cell++, top);
+    }
   }
 }
 
@@ -56,7 +66,7 @@ unsigned take_middles(std::span<const Code> codes, const Extent& extent, uint16_
 template <class Code>
 void take_rests(std::span<const Code> codes, const Middles& middles, Code* rests) {
   if (middles.has_marks) std::fill_n(rests, codes.size(), 0);
-  follow_middles<Code>(middles, codes.size(), [=](size_t cell, Code guess) {
+  follow_middles<Code>(middles, [=](size_t cell, Code guess) {
     rests[cell] = codes[cell] - guess;
     return codes[cell];
   });
@@ -64,7 +74,7 @@ void take_rests(std::span<const Code> codes, const Middles& middles, Code* rests
 
 template <class Code>
 void add_middles(const Middles& middles, std::span<Code> rests) {
-  follow_middles<Code>(middles, rests.size(), [=](size_t cell, Code guess) { return rests[cell] += guess; });
+  follow_middles<Code>(middles, [=](size_t cell, Code guess) { return rests[cell] += guess; });
 }
 
 template unsigned take_middles(std::span<const uint32_t>, const Extent&, uint16_t*);

@@ -11,6 +11,7 @@ namespace tp::codec {
 
 struct Middles {
   const uint16_t* codes = nullptr;
+  Extent extent{};
   unsigned shift = 0;      // The bits below the middle. It counts modulo the width of a code.
   bool has_marks = false;  // If so, a cell whose middle is kEscapeMark is left out.
 };
