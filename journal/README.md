@@ -126,6 +126,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Every mark of "no data" counts, wherever cells are measured](marks-of-no-data.md)
 - [No step refers to another's attributes](attributes-stand-alone.md)
 - [The lattice coding](lattice-coding.md)
+- [The wave coding](wave-coding.md)
 - [Interpolation, and what `best` picks](interpolation-coding.md)
 
 ## Reading and exports

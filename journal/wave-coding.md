@@ -25,7 +25,8 @@ The turbulence takes about 150, on a machine whose cores are shared. The rest of
 
 ## Results
 
-RESULTS
+The ratio is 38.9, and `wave` has 91% of the lattice's on the atmosphere, which is its worst field. [codec.md](../docs/codec.md#speed-and-ratio) has the speeds.
+With AVX-512 they **miss** the targets, by about a tenth in decoding and by less in encoding.
 
 ## What each change gave
 
@@ -56,10 +57,10 @@ The lattice has 40 neighbours that reach three cells, which pays on fields that 
 
 | Field | 1e-3 | 1e-4 | 2e-6 |
 |---|---|---|---|
-| Smooth, in two spectra | 0.68 to 0.98 | 0.57 to 1.02 | 0.42 to 1.25 |
-| With noise | 0.92 to 0.99 | 0.96 to 1.00 | 0.94 to 1.00 |
-| Nine tenths zero | 0.69 to 0.97 | 0.70 to 1.07 | 0.76 to 0.93 |
+| Smooth, in two spectra | 0.68 to 0.98 | 0.57 to 1.02 | 0.42 to 1.33 |
+| With noise | 0.92 to 0.99 | 0.96 to 1.00 | 0.97 to 1.00 |
+| Nine tenths zero | 0.69 to 0.97 | 0.70 to 1.07 | 0.76 to 0.94 |
 
 Planes fare worst at tight bounds, since only 8 of the 24 neighbours lie in a cell's own plane. A set of neighbours for chunks of one plane is the next thing to try.
-Codes of over 16 bits are slow: at 1e-6 `wave` has 1.5 times the lattice's speed, and lossless about the same, though its ratios there are higher (9.1 against 8.9, and 4.3 against 4.0).
+Codes of over 16 bits are slow: at 1e-6 `wave` has 1.5 times the lattice's speed, and lossless about the same, though its ratios there are higher (9.0 against 8.9, and 4.3 against 4.0).
 `best` therefore now gives it the codes that are too wide for the lattice.
