@@ -22,7 +22,7 @@ void BegunSteps::on_begun(const StepBegun& step, const Caller& caller) {
   caller.reply(NoReply{});
   const Result<RunRef> run = node_.directory.writable_run(step.run, caller.principal());
   if (!run || (*run)->declaration.writers == 0) return;
-  if (!step.is_for_member) return tell_members(**run, step);
+  if (!step.is_for_member && !(*run)->ledger.members.empty()) return tell_members(**run, step);
   const Known heard{step, node_.loop.now() - std::clamp<int64_t>(step.quiet_ms, 0, UINT32_MAX) * 1ms,
                     (*run)->owner};
   Known& known = known_.try_emplace(step.run, heard).first->second;
