@@ -81,6 +81,7 @@ std::vector<HeldRef> Holdings::add(std::vector<Record> records, std::function<vo
     entries.push_back(std::move(encoded));
     held->cached = std::make_unique<Record>(std::move(record));
     cached_bytes_ += held->memory;
+    cache_[held->cache_turn = ++last_cache_turn_] = held.get();
   }
   if (awaited.empty()) {
     node_.loop.post([done = std::move(done)] { done({}); });
@@ -109,13 +110,30 @@ void Holdings::note_synced(const HeldRef& held, Journal::EntryId entry) {
   if (is_gone(held) || held->is_on_disk()) return journal_.release(entry);
   if (std::exchange(held->is_unsound, false)) journal_.release(*held->entry);
   held->entry = entry;
-  if (cached_bytes_ > cache_limit_) uncache(*held);
+  if (memory_is_exceeded()) uncache(*held);
+}
+
+bool Holdings::memory_is_exceeded() const { return cached_bytes_ + *read_back_bytes_ > cache_limit_; }
+
+// Under a backlog the cache fills with the newest records, which are needed last.
+std::shared_ptr<void> Holdings::take_from_cache(uint64_t bytes) {
+  *read_back_bytes_ += bytes;
+  for (auto kept = cache_.end(); kept != cache_.begin() && memory_is_exceeded();) {
+    Held& held = *std::prev(kept)->second;
+    if (held.is_on_disk() && !held.is_in_a_pack) {
+      uncache(held);
+    } else {
+      --kept;
+    }
+  }
+  return {read_back_bytes_.get(), [total = read_back_bytes_, bytes](void* /*total*/) { *total -= bytes; }};
 }
 
 Task<Loaded> Holdings::load(std::vector<HeldRef> records) {
   Loaded loaded;
   const Inbox<Answer<Buffer>> reads(node_.loop);
   size_t awaited = 0;
+  uint64_t bytes_read = 0;
   for (size_t i = 0; i < records.size(); ++i) {
     const HeldRef& held = records[i];
     if (held->cached && held->entry &&
@@ -129,9 +147,11 @@ Task<Loaded> Holdings::load(std::vector<HeldRef> records) {
     } else if (held->entry) {
       node_.count("record_read_back");
       ++awaited;
+      bytes_read += held->memory;
       journal_.read(*held->entry, [reads, i](Result<Buffer> bytes) { reads.push({i, std::move(bytes)}); });
     }
   }
+  if (awaited > 0) loaded.memory = take_from_cache(bytes_read);
   for (; awaited > 0; --awaited) {
     const Answer<Buffer> read = co_await reads;
     const HeldRef& held = records[read.from];
@@ -164,7 +184,9 @@ void Holdings::note_check(const HeldRef& held, const Result<>& outcome) {
 }
 
 void Holdings::uncache(Held& held) {
-  if (held.cached) cached_bytes_ -= held.memory;
+  if (!held.cached) return;
+  cached_bytes_ -= held.memory;
+  cache_.erase(held.cache_turn);
   held.cached.reset();
 }
 

@@ -45,6 +45,7 @@ struct Held {
   bool is_unsound = false;     // Its entry failed its last check.
   bool is_unreadable = false;  // The last attempt to load it failed.
   std::unique_ptr<Record> cached;
+  uint64_t cache_turn = 0;     // Later ones leave the cache first.
   uint64_t head_checksum = 0;  // Of what preceded the cached body when it was staged.
   std::optional<Journal::EntryId> entry;
   Incarnation packer{};  // If its sender chose another helper.
@@ -87,6 +88,7 @@ std::map<Address, std::vector<RecordVersion>> by_partner(const Directory& direct
 struct Loaded {
   std::vector<HeldRef> held;
   std::vector<Record> records;
+  std::shared_ptr<void> memory;  // While it lasts, what was read from the disk takes room from the cache.
 };
 
 class Holdings {
@@ -186,6 +188,8 @@ class Holdings {
   // The second is true if it was not held before.
   std::pair<HeldRef, bool> emplace(const Record& record, uint64_t encoded_size);
   void note_synced(const HeldRef& held, Journal::EntryId entry);
+  [[nodiscard]] bool memory_is_exceeded() const;
+  std::shared_ptr<void> take_from_cache(uint64_t bytes);
 
   Node& node_;
   Journal& journal_;
@@ -198,6 +202,9 @@ class Holdings {
   size_t count_ = 0;
   uint64_t held_bytes_ = 0;
   uint64_t cached_bytes_ = 0;
+  std::map<uint64_t, Held*> cache_;  // By turn.
+  uint64_t last_cache_turn_ = 0;
+  std::shared_ptr<uint64_t> read_back_bytes_ = std::make_shared<uint64_t>();
   ReinforcingRoom reinforcing_room_;
   std::map<StepName, Batch> batches_;
   std::map<RunId, uint64_t> held_by_run_;

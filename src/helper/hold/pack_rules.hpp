@@ -41,7 +41,7 @@ constexpr Duration kHungWrite = 10s;
 // With a helper that is to send or sync so many bytes.
 Duration patience_for(uint64_t bytes);
 
-// Records that are read back for a pack take memory on top of the cache, which is full by then.
+// Records that are read back for a pack take their memory from the cache, which is full by then.
 uint64_t most_read_back_bytes(size_t step_blocks);
 
 }  // namespace tp
