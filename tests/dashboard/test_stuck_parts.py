@@ -135,3 +135,13 @@ def test_a_shard_that_fails_only_packs_is_named(make_site, connect, tmp_path, fa
         return any(f"Shard 2, at {shards[2]}, {words}" in alert for alert in site.status()["alerts"])
 
     wait_until(is_named, 60, "the shard to be named")
+
+
+def test_no_shard_is_blamed_for_an_outage_of_them_all(make_site, connect, tmp_path):  # noqa: F811
+    site = site_on(make_site, [tmp_path / f"shard{number}" for number in range(4)])
+    for helper in site.running():
+        helper.shim.set(Call.WRITE, f"{tmp_path}/shard*/jet/*/steps/", error=errno.EIO)
+    Noise(connect(site.file), 1, 64 * KIB).save(0)
+    wait_until(lambda: any("unable to write" in alert for alert in site.status()["alerts"]), what="the alert")
+    site.mend_files()
+    wait_until(lambda: site.status()["healthy"], what="the pool to be healthy")

@@ -1,5 +1,6 @@
 #include "helper/core/store_gate.hpp"
 
+#include "common/protocol/cause.hpp"
 #include "helper/ledger/chain.hpp"
 
 namespace tp {
@@ -7,8 +8,8 @@ namespace tp {
 Result<Store*> StoreGate::target() const {
   if (open_) return &store_;
   const std::scoped_lock lock(mutex_);
-  if (!trouble_.empty()) return fail(Code::kUnavailable, "{}", trouble_);
-  return fail(Code::kUnavailable, "this helper has yet to show another that they have the same store");
+  const char* const unproved = "this helper has yet to show another that they have the same store";
+  return fail({Code::kUnavailable, trouble_.empty() ? unproved : trouble_, WaitCause::kStoreFails});
 }
 
 void StoreGate::set_trouble(std::string trouble) {

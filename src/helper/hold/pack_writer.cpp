@@ -64,6 +64,7 @@ struct PackWriter::Race {
     uint64_t bytes = 0;  // That it has to send.
     bool is_late = false;
     bool is_open = true;
+    std::optional<Error> refusal;
   };
 
   [[nodiscard]] size_t open() const { return std::ranges::count(attempts, true, &Attempt::is_open); }
@@ -224,10 +225,13 @@ Task<> PackWriter::attempt(RaceRef race, size_t index) {
                   : is_blameless         ? End::kNeedless
                   : why == Why::kTooSlow ? End::kOvertaken
                                          : End::kFailed;
-  if (shards_.routes().is_sharded() && end == End::kFailed) {
-    shards_.log.note_failed(own.shard, word.error(), now);
-  } else if (shards_.routes().is_sharded() && end != End::kNeedless) {
+  if (end == End::kFailed) own.refusal = word.error();
+  if (shards_.routes().is_sharded() && (end == End::kWritten || end == End::kOvertaken)) {
     shards_.log.note_written(own.shard, own.is_late, now - own.began, now);
+    // Only a pack that another shard has taken shows that the fault was the shard's.
+    for (const Race::Attempt& other : race->attempts) {
+      if (word && other.refusal) shards_.log.note_failed(other.shard, *other.refusal, now);
+    }
   }
   shards_.routes().note_ended(own.shard, own.bytes, now - own.began, end, now);
   const bool may_have_landed = !word && word.error().code != Code::kNoSpace;

@@ -26,6 +26,7 @@ class ShardLog {
                             fmt::format("a pack has waited {:.1f} s for it", to_seconds(took))};
   }
   void note_failed(uint32_t shard, const Error& error, Instant now) {
+    if (error.cause == WaitCause::kStoreFails) return;  // It was kept from the whole store.
     entries_[shard] = {{.shard = shard, .trouble = store_trouble(error)}, now};
   }
 
