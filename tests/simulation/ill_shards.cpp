@@ -59,10 +59,11 @@ Task<> play_silent_catalog(Scene& scene, Ending& ending) {
 }
 
 // Its packs are written long before its steps are complete. Gives the rank that they wait for.
-RankPlan begin_waiting_run(Scene& scene) {
+RankPlan begin_waiting_run(Scene& scene, bool sends_twice = false) {
   std::vector<RankPlan> ranks = plan_steps(scene.history, {"waiting", "0"}, 8, 8, step_times(3 * kPeriod));
   RankPlan late = std::move(ranks.back());
   ranks.pop_back();
+  if (sends_twice) scene.add_ranks(ranks);
   scene.add_ranks(std::move(ranks));
   return late;
 }
@@ -73,19 +74,19 @@ void replace_a_helper(Scene& scene) {
   scene.cluster.drain(*scene.random.pick(serving));
 }
 
-// Short pauses of the others make surplus copies, so a block's copies need not be where its vote says.
+// A block that is sent twice has surplus copies, so those that stay need not be where its vote says.
 Task<> play_hung_mount(Scene& scene, RunId steady, Instant began) {
   const std::vector<Host*> hosts = scene.cluster.running();
   Host& victim = *scene.random.pick(hosts);
   const Undo hung = victim.site.hung_store.impose();
   scene.scheduler.trace("FAULT {}: hung_store", victim.site.name);
-  for (const Instant end = scene.loop.now() + kIllFor; scene.loop.now() < end;) {
-    {
-      const Undo pause = scene.random.pick(hosts)->process().pause();
-      co_await sleep(scene.loop, scene.random.around(100ms, 1500ms));
-    }
-    co_await keeps_up(scene, steady, began, 1s, kMostLagBesideAHungMount);
-  }
+  RankPlan late = begin_waiting_run(scene, true);
+  co_await keeps_up(scene, steady, began, 10s, kMostLagBesideAHungMount);
+  const RunId waiting = late.run;
+  scene.add_rank(std::move(late));
+  co_await keeps_up(scene, steady, began, kMostLagBesideAHungMount, kMostLagBesideAHungMount);
+  scene.scheduler.require(scene.history.runs.at(waiting).durable_steps > 0, "ill_shard_holds_up_no_step",
+                          "the run that waited has no step");
 }
 
 // A helper drains first, so that nobody tells of its packs, and the assembler must search for them.
