@@ -46,9 +46,14 @@ void Connection::send(Session::RunHandle run, OutgoingBlock block, Instant calle
   call(sending(run, std::move(block), called), std::move(done));
 }
 
+// A loan that runs out costs a wake-up, which a crowded machine can least afford.
 Result<SendReport> Connection::send_and_wait(Session::RunHandle run, OutgoingBlock block, Instant called) {
-  return wait_for_answer<SendReport>(
-      [&](Done<SendReport> done) { call(sending(run, std::move(block), called), std::move(done), true); });
+  const Instant began = now();
+  Result<SendReport> report = wait_for_answer<SendReport>([&](Done<SendReport> done) {
+    call(sending(run, std::move(block), called), std::move(done), was_last_send_quick_);
+  });
+  was_last_send_quick_ = now() - began < LentLoop::kLongestLoan;
+  return report;
 }
 
 void Connection::note_begun(Session::RunHandle run, StepIndex step, int64_t number) {
@@ -91,7 +96,7 @@ void Connection::stop() {
 }
 
 template <class T>
-void Connection::call(std::function<void(Done<T>)> start, Done<T> done, bool caller_waits) {
+void Connection::call(std::function<void(Done<T>)> start, Done<T> done, bool may_borrow) {
   std::unique_lock lock(mutex_);
   if (stopped_) {
     lock.unlock();
@@ -110,7 +115,7 @@ void Connection::call(std::function<void(Done<T>)> start, Done<T> done, bool cal
   const bool is_alone = unanswered_.size() == 1;
   lock.unlock();
   auto work = [start = std::move(start), answer = std::move(answer)]() mutable { start(std::move(answer)); };
-  if (!caller_waits || !is_alone) return loop_->post(std::move(work));
+  if (!may_borrow || !is_alone) return loop_->post(std::move(work));
   lent_.post_and_run(std::move(work), [this, id] {
     const std::lock_guard looking(mutex_);
     return !unanswered_.contains(id) || unanswered_.size() > 1;

@@ -52,10 +52,11 @@ class Connection {
  private:
   std::function<void(Done<SendReport>)> sending(Session::RunHandle run, OutgoingBlock block, Instant called);
   template <class T>
-  void call(std::function<void(Done<T>)> start, Done<T> done, bool caller_waits = false);
+  void call(std::function<void(Done<T>)> start, Done<T> done, bool may_borrow = false);
   void serve();
 
   std::atomic<bool> lacks_cores_ = false;
+  std::atomic<bool> was_last_send_quick_ = true;
   std::unique_ptr<EventLoop> loop_;
   LentLoop lent_{*loop_};
   std::unique_ptr<Workers> workers_;
