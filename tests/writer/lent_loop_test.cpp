@@ -13,6 +13,11 @@ namespace {
 
 class LoopOnLoan : public testing::Test {
  protected:
+  // The loop's own thread has had its first turn, so it takes another only if it is woken.
+  LoopOnLoan() {
+    loop->post([this] { has_started = true; });
+    while (!has_started) std::this_thread::yield();
+  }
   ~LoopOnLoan() override {
     lent.stop();
     own.join();
@@ -33,6 +38,7 @@ class LoopOnLoan : public testing::Test {
 
   std::unique_ptr<EventLoop> loop = EventLoop::create();
   LentLoop lent{*loop};
+  std::atomic<bool> has_started = false;
   std::promise<std::string> failure;
   std::promise<std::thread::id> fired;
   std::function<void()> fire = [this] { fired.set_value(std::this_thread::get_id()); };
