@@ -108,11 +108,8 @@ void KeptStripes::on_placed(const Part& part, const PieceReceipts& receipts) {
   const Receipt& receipt = receipts.front()->front();
   kept.stripe.part(part.second) = {kept.stripe.holders->holders.at(receipt.disk), receipt};
   kept.positions[receipt.holder] = part.second;
-  if (part.second < kept.stripe.records.size()) {
-    kept.stripe.tell_holder(placer_, part.second);
-  } else {
-    kept.stripe.tell_holders_of_parities(placer_);
-  }
+  // A record's holder hears of its parities from their holders, since those may have dropped them by now.
+  if (part.second >= kept.stripe.records.size()) kept.stripe.tell_holders_of_parities(placer_);
   end(part, receipt.holder);
 }
 

@@ -116,6 +116,7 @@ Task<> Resends::check_records(Successor successor, std::vector<Wait> waits) {
     question.items.push_back({successor.second, wait.stripe->members[wait.position].version});
   const Result<DoYouHave::Reply> reply = co_await ask_for_copies(node_, std::move(question));
   const HelperEntry* helper = node_.directory.helper(successor.first);
+  std::vector<StillHolding::Item> adopted;
   for (size_t i = 0; i < waits.size(); ++i) {
     const auto& [stripe, held, position] = waits[i];
     HeldStripe::Member& member = stripe->members[position];
@@ -128,7 +129,12 @@ Task<> Resends::check_records(Successor successor, std::vector<Wait> waits) {
     }
     node_.count("record_resent");
     stripes_.note_successor(*stripe, member, helper->identity);
+    adopted.push_back({stripe->step, member.version, stripe->hash, stripe->row});
   }
+  if (adopted.empty()) co_return;
+  // Only now may the successor count on this parity.
+  node_.rpc.tell(node_.peers.link(helper->identity.address),
+                 StillHolding{helper->identity.id, node_.self.incarnation, std::move(adopted)});
 }
 
 // From every other part of the stripe.
