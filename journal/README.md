@@ -83,6 +83,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [The journal on a helper's disk](local-disk.md)
 - [Repair never waits for the store](repair-never-waits-for-the-store.md)
 - [Repair shares the links with a burst](repair-shares-the-links.md). **Reverted:** it broke the promise on a second loss.
+- [A stripe's sender replaces what it loses](repair-from-the-sender.md)
 - [A drain takes the quickest way out](a-drain-takes-the-quickest-way-out.md)
 - [Copies and parities for two failures](copies-for-two-failures.md)
 - [Why a small failure domain sets the pace](small-domain-sets-the-pace.md)

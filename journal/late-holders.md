@@ -34,4 +34,4 @@ Placing at once made the simulated bursts about half a second longer, since soun
 ## What is left
 
 In the seeds that still ended in doubt, repair overfilled the links. They dropped the commit's messages, and each loss cost 0.2 to 0.4 s. A commit now waits for the next attempt from 0.15 s on, which helps those seeds but bounds nothing.
-The cure is a repair that leaves the links room.
+The cure is [a repair that leaves the links room](repair-from-the-sender.md).

@@ -1,6 +1,6 @@
 # Repair shares the links with a burst
 
-**This design is not in the product.** Commit 2e3529d3 has it, with `simulate --peak`. It was reverted because [it left blocks exposed for longer than P1 allows](bugs/repair-yields-past-its-promise.md).
+**This design is not in the product.** [Repair from the sender](repair-from-the-sender.md) is. Commit 2e3529d3 has this one. It was reverted because [it left blocks exposed for longer than P1 allows](bugs/repair-yields-past-its-promise.md).
 
 **Problem.** On 25 machines, the loss of one of eight with helpers doubled a burst's stall. `./run bench peak-faults-small` shows the same on one machine: a kill halfway through a burst of 10 s added 4.9 s.
 

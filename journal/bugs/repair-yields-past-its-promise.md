@@ -8,6 +8,6 @@ None is if intake is not pressed, or if repair never yields.
 Ending it also when `WriteBack::is_stuck()` loses as many: a burst holds write-back up, so nothing has been asked of the store.
 
 **Fix.** Repair no longer yields: the change was reverted, and a loss in a burst again adds seconds to the stall. It could yield for only as long as the promise leaves, which is about twice what its own work needs.
-That takes a safe estimate of the link's rate, which a helper does not have. A repair from the sender would need no such trade.
+That takes a safe estimate of the link's rate, which a helper does not have. [A repair from the sender](../repair-from-the-sender.md) needs no such trade.
 
 **Test.** `Repair.HelpersMayBeLostInTurnInAPressingBurstWhileTheStoreHangs`. The loss has not been shown on real processes.
