@@ -27,7 +27,10 @@ class ShardLog {
   }
   void note_failed(uint32_t shard, const Error& error, Instant now) {
     if (error.cause == WaitCause::kStoreFails) return;  // It was kept from the whole store.
-    entries_[shard] = {{.shard = shard, .trouble = store_trouble(error)}, now};
+    Entry& entry = entries_[shard];
+    // The first may have been the last moment of an outage of the whole store.
+    const bool is_repeated = entry.has_failed && now - entry.when < kLasts;
+    entry = {{.shard = shard, .trouble = is_repeated ? store_trouble(error) : Trouble()}, now, true};
   }
 
   [[nodiscard]] std::vector<ShardHealth> recent(Instant now) const {
@@ -45,6 +48,7 @@ class ShardLog {
   struct Entry {
     ShardHealth health;
     Instant when;
+    bool has_failed = false;
   };
 
   std::map<uint32_t, Entry> entries_;
