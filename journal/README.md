@@ -89,6 +89,8 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [Why a small failure domain sets the pace](small-domain-sets-the-pace.md)
 - [Pack size, and the default codec](pack-size.md)
 - [Write-back yields to intake](write-back-yields.md)
+- [Writing during the burst](writing-during-the-burst.md)
+- [A helper's CPU for a block, and its memory in a shrink](a-helpers-cpu-and-memory.md)
 - [Writing a step before it is complete](writing-early.md)
 - [Few files in the store](few-files.md). **Partly superseded** by [holding-records](holding-records.md): teams of holders.
 

@@ -55,7 +55,7 @@ def burst(shape: Shape, setting: Setting) -> Figures:
         machines = [cluster.add_machine() for _ in range(shape.senders)]
         outcome = real_ranks(Senders(setting, cluster, machines, shape.ranks, None))
         files = folder if shape.is_folder else Path(f"/proc/{server.mount.pid}/root{server.folder}")
-        return {"stall_s": statistics.median(map(max, zip(*outcome.stalls))),
+        return {"stall_s": statistics.median(max(stalls) for stalls in zip(*outcome.stalls)),
                 "visible_s": statistics.median(outcome.visible_s), "visible_max_s": max(outcome.visible_s),
                 "packs_a_step": sum(1 for _ in files.rglob("*.pack")) / STEPS,
                 "helper_mb": max(peak_memory_mb(helper.pid) for helper in cluster.helpers)}
