@@ -22,7 +22,14 @@ A run's only writer that hung or died in a small step did not show at all, since
 |---|---|
 | The sender pings a helper that it does not send to | If all helpers' links are full, every ping is slow, as with its own. Not built |
 | Compare bytes with each interface's speed | Caps by a hypervisor, a switch or `tc` do not show there. Not built |
-| The helper that gets a pulse pings a fellow on another machine | Chosen. The pulse's round trip crosses both links, and the ping only the pool's. It costs two pings in half a second at most, and only while a rank waits for no known reason |
+| The helper that gets a pulse pings a fellow on another machine | Chosen. The pulse's round trip crosses both links, and the ping only the pool's. It costs four pings a second at most, and only while a rank waits for no known reason |
+
+The first version went by the last ping alone. With the helpers' links full it blamed the ranks' link in one run of four, since that ping had fallen between two bursts. So the helper now gives the mean of its last 4 to 16 pings. With three helpers and links capped at 8 Mbit/s, on a busy machine, three runs of each gave:
+
+| Full link | The pulse's round trip, ms | Mean ping among helpers, ms |
+|---|---|---|
+| The ranks' | 3 to 141 | 1 to 2 |
+| The helpers' | 1 to 230 | 103 to 160 |
 
 If neither time shows a queue, or all helpers are on one machine, the cause is `in_transit` and blames nobody. A link that drops packets and never queues them ends there too.
 

@@ -16,12 +16,13 @@ constexpr bool may_be_a_full_link(WaitCause cause) {
 
 // From the time that packets queue on those two ways. Empty unless that points at one side.
 inline Trouble find_full_link(Duration to_helper, Duration among_helpers) {
-  if (among_helpers < kQueueSlack / 2)
-    return to_helper < kQueueSlack ? Trouble()
-                                   : Trouble{WaitCause::kRanksLink, "the link of the ranks' machine is full"};
-  return kLateFactor * among_helpers < to_helper
-             ? Trouble()
-             : Trouble{WaitCause::kHelpersLinks, "the helpers' own links are full"};
+  constexpr Duration kLeastQueue = kQueueSlack / 2;
+  const bool is_mostly_own = to_helper > kLateFactor * among_helpers;
+  if (is_mostly_own && among_helpers < kLeastQueue && to_helper >= kLeastQueue)
+    return {WaitCause::kRanksLink, "the link of the ranks' machine is full"};
+  if (!is_mostly_own && among_helpers >= kLeastQueue)
+    return {WaitCause::kHelpersLinks, "the helpers' own links are full"};
+  return {};
 }
 
 }  // namespace tp

@@ -2,6 +2,8 @@
 // its packets to other machines of the pool do not cross the sender's link. It looks only when it is asked.
 #pragma once
 
+#include <deque>
+
 #include "helper/node/node.hpp"
 
 namespace tp {
@@ -10,16 +12,17 @@ class QueueProbe {
  public:
   explicit QueueProbe(Node& node) : node_(node) {}
 
-  // As in PulseAnswer. It also begins the next look, if that is due.
+  // As in PulseAnswer. It goes on looking for a while after each call.
   std::optional<uint32_t> queue_ms();
 
  private:
+  Task<> keep_looking();
   Task<> look();
 
   Node& node_;
   bool is_looking_ = false;
-  std::optional<Instant> looked_;
-  std::optional<uint32_t> queue_ms_;
+  Instant wanted_until_;
+  std::deque<Duration> queues_;  // At the last looks.
   Scope scope_;
 };
 

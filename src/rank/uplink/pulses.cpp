@@ -110,8 +110,13 @@ Address Pulses::choose_helper() {
 
 void Pulses::on_answer(const Address& from, uint64_t serial, Duration took, const PulseAnswer& answer) {
   if (serial < answered_) return;
-  full_link_ = answer.queue_ms ? find_full_link(took - rpc_.round_trip(), *answer.queue_ms * 1ms) : Trouble();
-  full_link_until_ = loop_.now() + kMemory;
+  // One pulse may slip through a full link, so a finding outlasts the next.
+  const Trouble found =
+      answer.queue_ms ? find_full_link(took - rpc_.round_trip(), *answer.queue_ms * 1ms) : Trouble();
+  if (!found.empty()) {
+    full_link_ = found;
+    full_link_until_ = loop_.now() + 2 * kLongestGapOfPulses + kLeastWait;
+  }
   least_gap_ = std::min(kGapsForAnAnswer * took, kLongestGapOfPulses);
   answered_ = serial;
   home_ = from;

@@ -26,7 +26,7 @@ class Pulses {
 
   // Call it when a run comes into use, every kBeat while any rank waits, and once afterwards.
   void look();
-  // Whose link is full, if the last answer has shown that.
+  // Whose link is full, if the last answers have shown that.
   [[nodiscard]] Trouble full_link() const { return loop_.now() < full_link_until_ ? full_link_ : Trouble(); }
 
  private:
