@@ -11,6 +11,7 @@ from suite import (all_day, costs, cpu, failures, handover, ill_store, limits, l
                    parts, peak_faults, plugins, publishing, reads, step_limits, steps, steps_faults,
                    upgrading, users, visible)
 from suite.capped import capped_loopback
+from suite.consumers import due_to_read
 from suite.derived import beside_a_burst, q_criterion
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
@@ -193,6 +194,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
     "derived": {
         "q-criterion": partial(q_criterion, blocks=(4, 6, 6)),
         "q-beside-a-burst": partial(beside_a_burst, workload={**UNEVEN, "steps": 1}),
+        "consumers": partial(due_to_read, runs=40),
     },
     "shapes": {
         "4kb": partial(sustained, block="8x8x16", ranks=256, steps=60),

@@ -37,14 +37,15 @@ async def pass_on(source: asyncio.StreamReader, target: asyncio.StreamWriter, re
 
 async def serve_until_input_ends(request_s: float) -> None:
     async def serve(requests: asyncio.StreamReader, client: asyncio.StreamWriter) -> None:
-        port = os.environ["TIDEPOOL_TEST_S3_ENDPOINT"].rpartition(":")[2]
         answers, server = await asyncio.open_connection("127.0.0.1", port)
         with contextlib.suppress(asyncio.CancelledError):
             await asyncio.gather(pass_on(requests, server, request_s), pass_on(answers, client, 0))
 
+    port = os.environ["TIDEPOOL_TEST_S3_ENDPOINT"].rpartition(":")[2]
     proxy = await asyncio.start_server(serve, "127.0.0.1", 0, backlog=1024)
     variables = {name: value for name, value in os.environ.items() if name.startswith(("AWS_", "no_proxy"))}
-    print(json.dumps([proxy.sockets[0].getsockname()[1], variables]), flush=True)
+    # With no delay the proxy would only add its own.
+    print(json.dumps([proxy.sockets[0].getsockname()[1] if request_s else port, variables]), flush=True)
     await asyncio.to_thread(sys.stdin.read)
 
 
