@@ -33,8 +33,9 @@ No verdict is stored: it is a function of published steps, and any doubt keeps t
 | A bare derived name is refused | `ke > 50` is the likeliest slip. A bare name that is sent may be a scalar, which only a step can tell. |
 
 `keep_last` leaves summaries too, since it is the usual way to keep a few snapshots of a long run. The cost is that such a run now grows by about 1 KB for each field and step.
-In a store that takes no write, `keep_last` and `drop_snapshots` go without a summary, since they are what frees it. `keep_if` waits.
+In a store that takes no write, `keep_last` and `drop_snapshots` go without a summary, since they are what frees it. So they do while a shard with the step's index or pictures is away: waiting for it stopped all expiry in the run. `keep_if` waits in both cases.
 
 ## Not built
 
+The sweep that follows a shard's return could still write the summaries that were missed, if their files stayed until then.
 A summary has all its step's pictures in memory while it is written. The loss of a whole folder `summaries` does not show. A timeline has no `summaries` call in Python, only xarray's and the exports'.

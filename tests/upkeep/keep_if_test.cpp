@@ -137,6 +137,13 @@ TEST(KeepIf, KeepsAStepWhoseDerivedStepWasDeletedBeforeItWasRead) {
   EXPECT_EQ(run_in(store, kStorm).steps().value(), (std::vector<int64_t>{1, 2, 3, 4}));
 }
 
+TEST(KeepIf, TellsInLaterVisitsTooWhyItCouldNotBeEvaluated) {
+  InterruptedStore store = closed_storm(storm("time > 3"));
+  Visit visit(store, note_name(kStorm), kStorm);
+  visit.begin();
+  EXPECT_THAT(visit.end({}).doubt, ::testing::StartsWith("step 0 is kept"));
+}
+
 TEST(KeepIf, KeepsAStepWhosePictureIsDamaged) {
   InterruptedStore store = closed_storm(storm(kCondition));
   store.files.at(layout::step_file(kStorm, 4, "a.attachments")) = Buffer(std::string("picture ?"));

@@ -106,7 +106,7 @@ def test_ranks_must_agree_on_the_condition(shared_pool):
             other.open("agree", "0", writer=1, writers=2)
 
 
-def test_a_twin_shows_that_just_the_right_steps_stay_while_helpers_die_and_pause(make_pool):
+def test_a_twin_shows_that_just_the_right_steps_stay_while_helpers_pause_and_die(make_pool):
     pool, shape, count = make_pool(5), (16, 32, 32), 24
     strengths = np.random.default_rng(1).uniform(0.5, 2, count).astype("float32")
     fields = {"u": Field(shape, "float32", 1, abs_error=1e-3, pictures=True, features_above=2)}
@@ -120,11 +120,11 @@ def test_a_twin_shows_that_just_the_right_steps_stay_while_helpers_die_and_pause
             for sim in sims:
                 sim.put(number, "u", 0, (0, 0, 0), noise(shape, seed=number) * strengths[number])
                 sim.flush()
-            if number == 7:
+            if number in (7, 12):
                 wait_until(lambda: list(paths.folder.glob("summaries/*")), timeout=120)
-                kill_and_wait([second])
-            if number in (13, 18):
-                os.kill(first, signal.SIGSTOP if number == 13 else signal.SIGCONT)
+                os.kill(second, signal.SIGSTOP if number == 7 else signal.SIGCONT)
+            if number == 17:
+                kill_and_wait([first])
         for sim in sims:
             sim.finish(number)
     twin, energy = closed_windows(pool.store, "twin"), closed_windows(pool.store, "twin.derived")

@@ -9,6 +9,7 @@ import xarray
 from numpy.testing import assert_array_equal, assert_equal
 
 import tidepool
+from support.bucket import serve_bucket
 from support.build import BUILD, run_tidepool
 from support.dashboard import running_dashboard
 from support.layout import RunPaths
@@ -23,7 +24,7 @@ def cells(number):
     return noise((8, 9, 10), seed=number) + np.float32(number)
 
 
-def write(pool, name, numbers=NUMBERS, run="0", keep_if="step == 20", token=None, **options):
+def write(pool, name, numbers=NUMBERS, run="0", keep_if="step == 20", token=None, store=None, **options):
     with tidepool.connect(token or pool.file) as client:
         sim = client.open(name, run, writer=0, writers=1, keep_if=keep_if,
                           attributes={"time_units": "hours since 2000-01-01"})
@@ -36,7 +37,7 @@ def write(pool, name, numbers=NUMBERS, run="0", keep_if="step == 20", token=None
                 step.put("note", "a text")
                 step.append("ions", {"x": np.arange(float(number))})
         sim.finish(number)
-    found = closed_windows(pool.store, name)
+    found = closed_windows(store or pool.store, name)
     wait_for_steps(found, [number for number in numbers if number == 20 or not keep_if])
     return found
 
@@ -80,6 +81,18 @@ def test_keep_last_and_drop_snapshots_leave_summaries(shared_pool, of_run, of_fi
     assert list(run.summaries("u")["max"]) == [cells(number).max() for number in range(4)]
     assert run.summary(2)["mask"]["count"] == 9
     assert run.summary(2).attachments("mask") == dict(run[0]["mask"].attachments)
+
+
+@pytest.mark.parametrize("kind", ["bucket", "shards"])
+def test_other_kinds_of_store_have_them(make_pool, monkeypatch, tmp_path, kind):
+    with serve_bucket(monkeypatch) as bucket:
+        shards = "shards://" + "|".join(str(tmp_path / name) for name in "abc")
+        location = bucket.location if kind == "bucket" else shards
+        pool = make_pool(3, "--store", location)
+        run = write(pool, "tg", store=location)
+        assert list(run.summaries("u")["max"]) == [cells(number).max() for number in NUMBERS]
+        assert run.summary(41).attachments("u")["slice-z.png"].startswith(b"\x89PNG")
+        pool.kill()
 
 
 def test_xarray_the_exports_show_and_the_dashboard_have_them(shared_pool, tmp_path):
@@ -153,7 +166,7 @@ def test_expiry_by_age_takes_them(shared_pool):
 
 def test_restore_copies_them_and_fsck_checks_them(pool, tmp_path):
     run = write(pool.up(), "tg")
-    pool.run("upkeep", "tg")
+    pool.down()
     shutil.copytree(pool.store / "tg/0", tmp_path / "backup")
     pool.run("restore", "copy", "--from", tmp_path / "backup")
     assert_equal(tidepool.results(pool.store)["copy"].summaries("u"), run.summaries("u"))

@@ -38,8 +38,10 @@ struct UpkeepNote {
   std::vector<StepRange> lasting;
   // Of the last step that was scanned, or 0. Copies of a run have one uid, and this tells them apart.
   uint64_t fingerprint = 0;
+  // A step on which `keep_if` could not be evaluated. Anyone may read a note, so it does not have the cause.
+  std::optional<StepIndex> doubted;
   MSGPACK_DEFINE(run, scanned, windows, has_drops, dropped, expired, ended_unix_ms, counted, lasting,
-                 fingerprint)
+                 fingerprint, doubted)
 };
 
 // Its name in kUpkeepNotes.

@@ -63,6 +63,7 @@ class Judge {
     // What a refined level shows must not be lost for what a coarse one does.
     for (const uint32_t level : levels_) {
       std::vector<double> numbers;
+      numbers.reserve(condition.facts.size());
       for (const Fact& fact : condition.facts) numbers.push_back(number_on(level, fact));
       const std::optional<bool> holds = condition.holds(numbers);
       if (!holds) return Judgement{true, "a number that the condition needs is unknown, NaN or infinite"};

@@ -1,5 +1,7 @@
 #include "helper/upkeep/summarising.hpp"
 
+#include "common/format/layout.hpp"
+#include "common/store/step_listing.hpp"
 #include "helper/upkeep/source.hpp"
 #include "results/reader/summaries.hpp"
 
@@ -7,6 +9,13 @@ namespace tp::upkeep {
 namespace {
 
 constexpr size_t kSummariesReadAtOnce = 8;  // Each has its step's pictures in memory.
+
+bool lacks_a_shard(const Run& run, const Manifest& manifest) {
+  if (run.store().shards().value_or(nullptr) == nullptr) return false;
+  const Result<PartialListing> files =
+      list_beside(run.store(), layout::step_folder(run.id(), manifest.step), manifest.files);
+  return files && files->away;
+}
 
 // Nothing if the step needs none.
 Result<std::optional<StoredSummary>> summary_at(const Run& run, const Source& source, StepIndex index,
@@ -17,7 +26,9 @@ Result<std::optional<StoredSummary>> summary_at(const Run& run, const Source& so
   Result<StoredSummary> summary = summarise(run, **step);
   if (summary) return std::move(*summary);
   const Error& error = summary.error();
-  if (error.code == Code::kCorrupt && otherwise == WithoutSummary::kGoes) return std::nullopt;
+  if (otherwise == WithoutSummary::kGoes &&
+      (error.code == Code::kCorrupt || lacks_a_shard(run, (*step)->manifest())))
+    return std::nullopt;
   if (error.code != Code::kNotFound) return fail(error);
   // Only the step's mark shows that a rival or `rm` has taken it.
   return Source::open(run)

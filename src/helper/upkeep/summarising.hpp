@@ -5,8 +5,8 @@
 
 namespace tp::upkeep {
 
-// What becomes of a step that is damaged, or whose summary finds no room. `drop_snapshots` and `keep_last`
-// must free a full store, but `keep_if` has promised the summary.
+// What becomes of a step whose summary finds no room, is damaged, or is on a shard that is away.
+// `drop_snapshots` and `keep_last` must go on freeing room, but `keep_if` has promised the summary.
 enum class WithoutSummary : uint8_t { kGoes, kStays };
 
 // The steps may be deleted once this succeeds. Those that are deleted already are passed over. Blocks.

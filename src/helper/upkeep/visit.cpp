@@ -188,8 +188,10 @@ bool Visit::has_ended(uint32_t length) const {
 Result<StepFacts::Content> Visit::content_by_condition(const Step& step) {
   const auto find_derived = [&] { return series_.at(kDerivedSeries).window_of(step.manifest().step); };
   return judge_step(step, find_derived).map([&](const Judgement& judgement) {
-    if (report_.doubt.empty() && !judgement.doubt.empty())
+    if (report_.doubt.empty() && !judgement.doubt.empty()) {
       report_.doubt = fmt::format("step {} is kept, since {}", step.number(), judgement.doubt);
+      note_.doubted = step.manifest().step;
+    }
     return judgement.keeps ? StepFacts::Content::kLasting : StepFacts::Content::kSnapshots;
   });
 }
@@ -282,6 +284,8 @@ Thinning Visit::decide(const Rules& rules, const TimeOfDay& now) {
     const Result<int64_t> date = true_date(run_->store(), run_->id(), index, of_manifest);
     return went_well(date) ? std::optional(*date) : std::nullopt;
   };
+  if (note_.doubted && *note_.doubted < note_.scanned)
+    look_at(*note_.doubted);  // So that each report has the cause.
   RunFacts facts{rules, now, look_at, date_of, !run_->declaration().keep_if.empty()};
   if (goes_by_age(rules)) {
     auto dates = oldest_summary_dates(run_->store(), run_->id());
