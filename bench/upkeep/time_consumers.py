@@ -1,6 +1,6 @@
 """Times steps from due until live consumers have read them. Usage: time_consumers.py POOL RUNS
 
-Each run is one process with a writer, and one with its consumers. All runs' steps are due at the same moments.
+Each run is one process with a writer, and one with its consumers. All runs' steps are due together.
 """
 
 import json
