@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "common/store/abandonment.hpp"
 #include "common/store/gateways.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/s3_store.hpp"
@@ -101,6 +102,30 @@ TEST(S3Faults, SilenceIsATimeout) {
   S3Location location = location_of({server.endpoint()});
   location.silence_limit = 100ms;
   EXPECT_TRUE(fails_with(make_s3_store(location)->create("key", text("x")), Code::kTimeout));
+}
+
+TEST(S3Faults, ABodyThatTheKernelIsStillSendingIsNoSilence) {
+  ScriptedServer server(Replies{{200}});
+  server.read_slowly(100ms);
+  S3Location location = location_of({server.endpoint()});
+  location.silence_limit = 3s;
+  EXPECT_TRUE(make_s3_store(location)->put("key", text(std::string(900'000, 'x'))));
+  EXPECT_EQ(server.connections(), 1);
+}
+
+TEST(S3Faults, AServerThatFailsGetsAFileOnceIfItsWriterHasAnotherWay) {
+  const ScriptedServer server(Replies{s3_error(500, "InternalError")});
+  const Abandonment::Flag given_up(Abandonment::Why::kNot);
+  const Abandonment abandonment(given_up, true);
+  EXPECT_TRUE(fails_with(store_at(server)->put("key", text("x")), Code::kUnavailable));
+  EXPECT_EQ(server.requests().size(), 1);
+}
+
+TEST(S3Faults, ADiskThatFillsUnderAWriteHasNoSpace) {
+  const ScriptedServer server(Replies{
+      {500, "<Error><Code>InternalError</Code><Message>cause(no space left on device)</Message></Error>"}});
+  EXPECT_TRUE(fails_with(store_at(server)->put("key", text("x")), Code::kNoSpace));
+  EXPECT_EQ(server.requests().size(), 1);
 }
 
 TEST(S3Faults, ACutBodyIsFetchedAgain) {

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -15,14 +16,17 @@
 namespace tp {
 namespace {
 
-bool receive_more(int socket, std::string& bytes) {
+constexpr int kSlowBytes = 16384;
+
+bool receive_more(int socket, std::string& bytes, std::chrono::milliseconds pause = {}) {
+  std::this_thread::sleep_for(pause);
   std::array<char, 65536> more{};
-  const ssize_t size = ::recv(socket, more.data(), more.size(), 0);
+  const ssize_t size = ::recv(socket, more.data(), pause.count() > 0 ? kSlowBytes : more.size(), 0);
   if (size > 0) bytes.append(more.data(), size);
   return size > 0;
 }
 
-std::optional<HttpRequest> receive_request(int socket) {
+std::optional<HttpRequest> receive_request(int socket, std::chrono::milliseconds pause) {
   std::string bytes;
   while (bytes.find("\r\n\r\n") == std::string::npos) {
     if (!receive_more(socket, bytes)) return std::nullopt;
@@ -33,7 +37,7 @@ std::optional<HttpRequest> receive_request(int socket) {
   const size_t at = request.head.find(kLength);
   const size_t length = at == std::string::npos ? 0 : std::stoul(request.head.substr(at + kLength.size()));
   while (request.body.size() < length) {
-    if (!receive_more(socket, request.body)) return std::nullopt;
+    if (!receive_more(socket, request.body, pause)) return std::nullopt;
   }
   return request;
 }
@@ -48,7 +52,7 @@ struct ScriptedServer::State {
   }
 
   void serve(int socket) {
-    while (const auto request = receive_request(socket)) {
+    while (const auto request = receive_request(socket, pause)) {
       const HttpReply reply = answer(*request);
       if (reply.status == HttpReply::kSilence) continue;
       if (reply.status == HttpReply::kHangUp) break;
@@ -69,6 +73,7 @@ struct ScriptedServer::State {
   }
 
   Script script;
+  std::atomic<std::chrono::milliseconds> pause;
   int listener = ::socket(AF_INET, SOCK_STREAM, 0);
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   std::thread acceptor;
@@ -101,6 +106,11 @@ ScriptedServer::~ScriptedServer() {
     thread.join();
     ::close(socket);
   }
+}
+
+void ScriptedServer::read_slowly(std::chrono::milliseconds pause) {
+  state_->pause = pause;
+  ::setsockopt(state_->listener, SOL_SOCKET, SO_RCVBUF, &kSlowBytes, sizeof kSlowBytes);
 }
 
 std::string ScriptedServer::endpoint() const {

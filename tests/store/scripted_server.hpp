@@ -2,6 +2,7 @@
 // cue.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -35,6 +36,9 @@ class ScriptedServer {
   // Gives these replies in turn, and then the last one for ever.
   explicit ScriptedServer(std::vector<HttpReply> replies);
   ~ScriptedServer();
+
+  // As behind a busy link: it takes 16 KiB of a body after each pause. Call it before the first request.
+  void read_slowly(std::chrono::milliseconds pause);
 
   [[nodiscard]] std::string endpoint() const;
   [[nodiscard]] std::vector<HttpRequest> requests() const;

@@ -1,6 +1,10 @@
 #include "common/store/s3_connection.hpp"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -19,11 +23,20 @@ constexpr std::chrono::milliseconds kMaxConnectTime{4000};  // Lets two lost SYN
 constexpr long kSilencesPerRequest = 60;                    // Bounds a request that only trickles.
 constexpr int kProgressPeriodMs = 1000;
 
+// The kernel takes megabytes at once, which a busy link may need many seconds to deliver.
+int unacknowledged_bytes(curl_socket_t socket) {
+  int bytes = 0;
+  return ::ioctl(socket, SIOCOUTQ, &bytes) == 0 ? bytes : 0;
+}
+
+using Sockets = std::set<curl_socket_t>;
+
 // The state that libcurl's callbacks share.
 struct Transfer {
   CURL* curl = nullptr;
   const Buffers* body = nullptr;
   std::chrono::milliseconds silence_limit{};
+  const Sockets* sockets = nullptr;
   size_t piece = 0;
   size_t offset_in_piece = 0;
   bool headers_ended = false;
@@ -80,11 +93,24 @@ int on_progress(void* state, curl_off_t /*to_receive*/, curl_off_t received, cur
                 curl_off_t sent) {
   auto& transfer = *static_cast<Transfer*>(state);
   const auto now = Clock::now();
-  if (std::exchange(transfer.bytes_moved, received + sent) != received + sent) transfer.last_moved = now;
+  curl_off_t moved = received + sent;
+  if (transfer.body != nullptr) {
+    for (const curl_socket_t socket : *transfer.sockets) moved -= unacknowledged_bytes(socket);
+  }
+  if (std::exchange(transfer.bytes_moved, moved) != moved) transfer.last_moved = now;
   return now - transfer.last_moved > transfer.silence_limit || Abandonment::has_come() ? 1 : 0;
 }
 
-int on_socket(void* /*state*/, curl_socket_t socket, curlsocktype /*purpose*/) {
+// Otherwise the kernel would go on to send the rest of a write that has been given up.
+int on_close(void* sockets, curl_socket_t socket) {
+  static_cast<Sockets*>(sockets)->erase(socket);
+  const linger discard{1, 0};
+  if (unacknowledged_bytes(socket) > 0) ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &discard, sizeof discard);
+  return ::close(socket);
+}
+
+int on_socket(void* sockets, curl_socket_t socket, curlsocktype /*purpose*/) {
+  static_cast<Sockets*>(sockets)->insert(socket);
   return ::fcntl(socket, F_SETFD, FD_CLOEXEC) == 0 ? CURL_SOCKOPT_OK : CURL_SOCKOPT_ERROR;
 }
 
@@ -179,6 +205,9 @@ void S3Connection::configure() {
   curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(curl, CURLOPT_QUICK_EXIT, 1L);  // A timeout does not wait for a stuck name lookup.
   curl_easy_setopt(curl, CURLOPT_SOCKOPTFUNCTION, on_socket);
+  curl_easy_setopt(curl, CURLOPT_SOCKOPTDATA, &sockets_);
+  curl_easy_setopt(curl, CURLOPT_CLOSESOCKETFUNCTION, on_close);
+  curl_easy_setopt(curl, CURLOPT_CLOSESOCKETDATA, &sockets_);
   curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
   curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT_MS, std::min(silence_ms, kMaxConnectTime.count()));
   curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, kSilencesPerRequest * silence_ms);
@@ -194,7 +223,8 @@ void S3Connection::configure() {
 Result<S3Response> S3Connection::exchange(const std::string& endpoint, const S3Request& request) {
   CURL* curl = curl_.get();
   if (curl == nullptr || !driver_) return fail(Code::kUnavailable, "libcurl could not start");
-  Transfer transfer{.curl = curl, .body = request.body, .silence_limit = location_.silence_limit};
+  Transfer transfer{
+      .curl = curl, .body = request.body, .silence_limit = location_.silence_limit, .sockets = &sockets_};
   const HeaderList headers = headers_of(location_, request);
   std::array<char, CURL_ERROR_SIZE> detail{};
   configure();

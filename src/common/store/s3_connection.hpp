@@ -45,6 +45,7 @@ class S3Connection {
   CURLcode perform();
 
   const S3Location& location_;
+  std::set<curl_socket_t> sockets_;  // That libcurl has open.
   std::unique_ptr<CURL, void (*)(CURL*)> curl_{nullptr, curl_easy_cleanup};
   std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)> driver_{nullptr, curl_multi_cleanup};  // Has the sockets.
 };
