@@ -28,7 +28,7 @@ A rank that finds its cores busy looks again after twice that wait, and after 20
 
 ## Figures
 
-02521145 against the same with this change, alternately, on a 32-core AMD EPYC VM that ran nothing else. The second also had [the lent loop](what-a-block-costs-its-sender.md), which saves 0.004 CPU-s a GB here.
+02521145 against the same with this change, alternately, on a 32-core AMD EPYC VM that ran nothing else. The second also had [a trial](what-a-block-costs-its-sender.md#lending-the-loop) that saves 30 µs a block, or 0.004 CPU-s a GB here.
 
 | Scenario | Figure | Before | After |
 |---|---|---|---|

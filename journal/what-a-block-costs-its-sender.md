@@ -17,8 +17,9 @@ A bare prototype with those two took 74 µs where the product took 295.
 | Change | Gain by itself | Kept? |
 |---|---|---|
 | [Shrink only where it pays](shrinking-only-where-it-pays.md) | 8 MiB: 0.39 of the ranks' and uplink's CPU | Yes |
-| A caller that waits for its send runs the loop itself, and the line's watch ends with its last call | 4 KB: 260, 239 and 252 µs in the rank, against 306, 269 and 278 | Yes |
-| The caller builds a small step's ending itself | Whole steps of 4 KB, side by side: 262 to 295 µs in the rank, against 317 to 340 | Yes |
+| A caller that waits for its send runs the loop itself | With the next row, at 4 KB: 260, 239 and 252 µs in the rank, against 306, 269 and 278 | No: see below |
+| The watch on a rank's uplink ends with its last call, and so does not wake an idle rank | Not timed alone | Yes |
+| The caller builds a small step's ending itself | Whole steps of 4 KB, side by side: 262 to 295 µs in the rank, against 317 to 340. Both had the lent loop | Yes |
 | After a vote, ask one holder of each block first | See below | Yes |
 | mimalloc in every process | Side by side: nothing, and 20 MB more in each helper | No |
 | A larger thread cache in glibc's malloc | Side by side: under a tenth in the rank, and nothing elsewhere | No |
@@ -32,9 +33,13 @@ A signal handler may call `exit` or jump away while the caller sleeps, and the s
 |---|---|
 | Both threads wait on the one epoll, and Linux wakes the last to have come | Not built. With level-triggered sockets it wakes the other too |
 | The caller blocks signals while it waits | Not built. They would go to other threads of the solver |
-| The loop's thread waits on a second epoll, from which the caller takes the loop's out. An alarm brings it back after 120 ms | Chosen. It costs a connection two more descriptors, and a send four more system calls |
+| The loop's thread waits on a second epoll, from which the caller takes the loop's out. An alarm brings it back after 120 ms | Built in 953f13d0. It costs a connection two more descriptors, and a send four more system calls |
 
-A caller borrows the loop only while its send is the connection's one call, and for 100 ms at most. `put` gains nothing.
+A caller borrowed the loop only while its send was the connection's one call, for 100 ms at most, and from 68ba2968 on only if its last send had been that quick.
+
+**It was taken out, because it harms a crowd.** With 1,200 ranks on one core of a busy machine, the slowest answer took 1.08 to 1.91 s in 20 runs, and one of them left five sends IN_DOUBT.
+Without it, 25 runs took 1.05 to 1.27 s, and six of those differed in nothing else. We suppose that the loop's thread pays for the second epoll and the alarm at each of its turns, but did not profile that.
+A twentieth of a small block's whole CPU is not worth a promise.
 
 ### Why small blocks had become slower
 
@@ -51,7 +56,7 @@ It now asks itself if it is one, else a holder that it asks for other blocks, el
 
 On a busy machine, C, C++, Fortran and Python sent 8 MB in 6.5 to 8.0 ms, and 4 KB in 3.6 to 4.3 ms, in any layout (`bench/interfaces/time_calls.py`). Python's `put` of a small block takes 0.11 ms against 0.05.
 ADIOS2's engine held three writers up for 1.9 ms with blocks of 8 MiB, and for 6.4 ms with 500 small fields, where BP5 without compression took 9.9 and 5.7 ms.
-The widest gap was between whole steps and declared blocks: 1.35 times the rank's CPU at 4 KB, which led to the third change above, and 1.3 to 1.4 times for 2.5 and 8 MB, which has the copy that `step_put` promises.
+The widest gap was between whole steps and declared blocks: 1.35 times the rank's CPU at 4 KB, which led to the caller building a small ending, and 1.3 to 1.4 times for 2.5 and 8 MB, which has the copy that `step_put` promises.
 
 ## Wrong guesses
 

@@ -12,7 +12,7 @@
 
 namespace tp {
 
-// post() and stop() may be called from any thread, the rest only from the one that runs it (or before).
+// post() and stop() may be called from any thread, the rest only from the one in run() (or before it).
 // It installs no signal handler and raises no SIGPIPE.
 class EventLoop : public Loop {
  public:
@@ -24,11 +24,6 @@ class EventLoop : public Loop {
   // Until stop(). It may be run again afterwards.
   virtual void run() = 0;
   virtual void stop() = 0;
-
-  // In place of run(), for threads that take turns and do the sleeping themselves. It posts `work`, if any,
-  // and does what is ready. The next turn is due at the time that it gives, or when descriptor() is readable.
-  virtual Instant take_turn(std::function<void()> work) = 0;
-  [[nodiscard]] virtual int descriptor() const = 0;
 
   // What these return must be destroyed before the loop.
 

@@ -56,8 +56,6 @@ class Poller {
   void poll(Duration patience, std::vector<Work>& ready);
   // Ends the current poll's sleep, or else the next one's. From any thread.
   void interrupt() const;
-  // It is readable when a poll would not sleep.
-  [[nodiscard]] int descriptor() const { return epoll_; }
 
  private:
   int epoll_;

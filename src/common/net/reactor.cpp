@@ -70,30 +70,13 @@ void Reactor::run() {
   }
 }
 
-Instant Reactor::take_turn(Work work) {
-  std::unique_lock lock(mutex_);
-  asleep_ = false;
-  if (work) posted_.push_back(std::move(work));
-  lock.unlock();
-  polled_before_ = std::exchange(polled_at_, now());
-  poller_.poll(0ns, ready_);
-  turn();
-  lock.lock();
-  asleep_ = !has_work_at_hand();
-  return asleep_ ? timers_.first_due() : Instant::min();
-}
-
-bool Reactor::has_work_at_hand() const {
-  return !ready_.empty() || !std::ranges::all_of(deferred_, std::ranges::empty) || !flushes_.empty() ||
-         !posted_.empty();
-}
-
 void Reactor::poll() {
   // The clock is read first. However long this process is stopped, and wherever, a timer then fires only
   // after a poll that began when it was already due.
   polled_before_ = std::exchange(polled_at_, now());
   std::unique_lock lock(mutex_);
-  asleep_ = !has_work_at_hand() && !stopping_ && timers_.first_due() > polled_at_;
+  asleep_ = ready_.empty() && std::ranges::all_of(deferred_, std::ranges::empty) && flushes_.empty() &&
+            posted_.empty() && !stopping_ && timers_.first_due() > polled_at_;
   const Duration patience = asleep_ ? timers_.first_due() - polled_at_ : 0ns;
   lock.unlock();
   poller_.poll(patience, ready_);

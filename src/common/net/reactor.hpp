@@ -37,8 +37,6 @@ class Reactor final : public EventLoop {
 
   void run() override;
   void stop() override;
-  Instant take_turn(Work work) override;
-  [[nodiscard]] int descriptor() const override { return poller_.descriptor(); }
   std::unique_ptr<Network> client_network(const Credentials& credentials) override;
   Result<Listening> listen(const Address& address, const Key& pool_key) override;
   Result<std::unique_ptr<Network>> accept_local(int socket, const Key& key,
@@ -66,7 +64,6 @@ class Reactor final : public EventLoop {
     Instant came_after;
   };
 
-  [[nodiscard]] bool has_work_at_hand() const;  // Requires the mutex.
   void poll();
   void turn();
   template <class Step>

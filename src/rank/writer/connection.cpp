@@ -4,7 +4,6 @@
 #include "common/protocol/check.hpp"
 #include "common/protocol/run_ends.hpp"
 #include "rank/writer/thread.hpp"
-#include "rank/writer/waiting.hpp"
 
 namespace tp {
 
@@ -35,25 +34,12 @@ void Connection::open(Declaration declaration, Duration timeout, bool awaits_sto
       std::move(done));
 }
 
-std::function<void(Connection::Done<SendReport>)> Connection::sending(Session::RunHandle run,
-                                                                      OutgoingBlock block, Instant called) {
-  return [this, run, block = std::move(block), called](auto answer) mutable {
-    session_->send(run, std::move(block), called, std::move(answer));
-  };
-}
-
 void Connection::send(Session::RunHandle run, OutgoingBlock block, Instant called, Done<SendReport> done) {
-  call(sending(run, std::move(block), called), std::move(done));
-}
-
-// A loan that runs out costs a wake-up, which a crowded machine can least afford.
-Result<SendReport> Connection::send_and_wait(Session::RunHandle run, OutgoingBlock block, Instant called) {
-  const Instant began = now();
-  Result<SendReport> report = wait_for_answer<SendReport>([&](Done<SendReport> done) {
-    call(sending(run, std::move(block), called), std::move(done), was_last_send_quick_);
-  });
-  was_last_send_quick_ = now() - began < LentLoop::kLongestLoan;
-  return report;
+  call<SendReport>(
+      [this, run, block = std::move(block), called](auto answer) mutable {
+        session_->send(run, std::move(block), called, std::move(answer));
+      },
+      std::move(done));
 }
 
 void Connection::note_begun(Session::RunHandle run, StepIndex step, int64_t number) {
@@ -90,13 +76,13 @@ template void Connection::ask(Declaration, CloseRun, Duration, Done<NoReply>);
 
 void Connection::stop() {
   std::call_once(joined_, [this] {
-    lent_.stop();
+    loop_->post([this] { loop_->stop(); });
     thread_.join();
   });
 }
 
 template <class T>
-void Connection::call(std::function<void(Done<T>)> start, Done<T> done, bool may_borrow) {
+void Connection::call(std::function<void(Done<T>)> start, Done<T> done) {
   std::unique_lock lock(mutex_);
   if (stopped_) {
     lock.unlock();
@@ -111,21 +97,14 @@ void Connection::call(std::function<void(Done<T>)> start, Done<T> done, bool may
     }
     done(std::move(result));
   };
-  // Other calls must not come to depend on this caller's priority.
-  const bool is_alone = unanswered_.size() == 1;
   lock.unlock();
-  auto work = [start = std::move(start), answer = std::move(answer)]() mutable { start(std::move(answer)); };
-  if (!may_borrow || !is_alone) return loop_->post(std::move(work));
-  lent_.post_and_run(std::move(work), [this, id] {
-    const std::lock_guard looking(mutex_);
-    return !unanswered_.contains(id) || unanswered_.size() > 1;
-  });
+  loop_->post([start = std::move(start), answer = std::move(answer)]() mutable { start(std::move(answer)); });
 }
 
 void Connection::serve() {
   Error why{Code::kClosed, "the connection was closed before the pool answered"};
   try {
-    lent_.run();
+    loop_->run();
   } catch (const std::exception& error) {  // Letting it go would end the application.
     why.message = fmt::format("the connection failed: {}", error.what());
   }

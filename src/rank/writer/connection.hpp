@@ -9,7 +9,6 @@
 
 #include "rank/client/session.hpp"
 #include "rank/sharing/rank_links.hpp"
-#include "rank/writer/lent_loop.hpp"
 
 namespace tp {
 
@@ -31,17 +30,14 @@ class Connection {
 
   // As in Session.
   void note_begun(Session::RunHandle run, StepIndex step, int64_t number);
-  // As in Session, but `done` is always called, once: on whichever thread runs the loop, or with kClosed on
-  // the caller's if the connection has stopped.
+  // As in Session, but `done` is always called, once: on the loop's thread, or with kClosed on the caller's
+  // if the connection has stopped.
   void open(Declaration declaration, Duration timeout, bool awaits_store, Done<OpenRun> done);
   void send(Session::RunHandle run, OutgoingBlock block, Instant called, Done<SendReport> done);
   void find_step(Session::RunHandle run, uint32_t seat, std::optional<int64_t> number,
                  std::optional<SeatPlace> presumed, Duration timeout, Done<SeatPlace> done);
   template <class Request>
   void ask(Declaration run, Request request, Duration timeout, Done<typename Request::Reply> done);
-
-  // The same as send(). Its caller may run the loop meanwhile, so it must hold no lock that a `done` takes.
-  Result<SendReport> send_and_wait(Session::RunHandle run, OutgoingBlock block, Instant called);
 
   // True if ranks here take turns at compressing, which only send() waits for.
   [[nodiscard]] bool lacks_cores() const { return lacks_cores_; }
@@ -50,15 +46,12 @@ class Connection {
   void stop();
 
  private:
-  std::function<void(Done<SendReport>)> sending(Session::RunHandle run, OutgoingBlock block, Instant called);
   template <class T>
-  void call(std::function<void(Done<T>)> start, Done<T> done, bool may_borrow = false);
+  void call(std::function<void(Done<T>)> start, Done<T> done);
   void serve();
 
   std::atomic<bool> lacks_cores_ = false;
-  std::atomic<bool> was_last_send_quick_ = true;
   std::unique_ptr<EventLoop> loop_;
-  LentLoop lent_{*loop_};
   std::unique_ptr<Workers> workers_;
   std::optional<RankLinks> links_;
   std::unique_ptr<Session> session_;

@@ -20,7 +20,7 @@ Result<T> wait_for_answer(Start start) {
   const auto answer = std::make_shared<std::promise<Result<T>>>();
   auto future = answer->get_future();
   start([answer](Result<T> result) { answer->set_value(std::move(result)); });
-  if (future.wait_for(0s) != std::future_status::ready) {
+  {
     const Activity sleeping(Activity::kAtRest);
     future.wait();
   }

@@ -42,7 +42,8 @@ Result<SendReport> Writer::send_once(Run& run, OutgoingBlock block, Instant call
   const StepIndex step = block.step;
   run.watch.took(block.key());
   lock.unlock();
-  Result<SendReport> answer = connection_.send_and_wait(run.handle, std::move(block), called);
+  Result<SendReport> answer = wait_for_answer<SendReport>(
+      [&](auto done) { connection_.send(run.handle, std::move(block), called, done); });
   lock.lock();
   answer = run.watch.attempted(step, std::move(answer), now());
   if (answer && answer->outcome == Outcome::kBusy && step >= run.watch.refused_from())
