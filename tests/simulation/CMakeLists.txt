@@ -48,15 +48,22 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
   # An open bug: at least one of the seeds must fail by that check, at most so many, and none by another.
   function(expect_failure name check most)
     add_test(NAME simulation.${name} COMMAND sh -c
-      "\"$0\" \"$@\" | awk '1 { print } /FAILED/ { n += $4 ~ /^(${check}):/ ? 1 : 1000 } / seeds from / { ran = 1 } END { exit !ran || n < 1 || n > ${most} }'"
+      "\"$0\" \"$@\" | awk '1 { print } /FAILED/ { n += $4 == \"${check}:\" ? 1 : 1000 } / seeds from / { ran = 1 } END { exit !ran || n < 1 || n > ${most} }'"
       $<TARGET_FILE:simulate> --jobs ${jobs} --most-failures 1000 ${ARGN})
     set_tests_properties(simulation.${name} PROPERTIES LABELS unit TIMEOUT ${hang_s})
   endfunction()
   expect_failure(jam one_fault_leaves_no_doubt 3 --seeds 3 --dense-jam)
-  expect_failure(peak_unkept "stall_is_under_two_seconds|one_fault_leaves_no_doubt" 6 --seeds 6 --peak-unkept)
   expect_failure(long_tail fault_adds_under_two_seconds 9 --seeds 10 --long-tail)
   expect_failure(full_link fault_adds_under_two_seconds 20 --seeds 200 --full-link)
   expect_failure(starved_ranks send_is_answered_in_two_seconds 2 --seeds 2 --starved-ranks)
+  # The same for a bug whose seeds are dear or rare: the sweep ends at the first that fails.
+  function(expect_first_failure name checks)
+    add_test(NAME simulation.${name} COMMAND simulate --jobs 2 --most-failures 1 ${ARGN})
+    set_tests_properties(simulation.${name} PROPERTIES
+                         LABELS unit TIMEOUT ${hang_s} PASS_REGULAR_EXPRESSION "FAILED (${checks}):")
+  endfunction()
+  expect_first_failure(peak_unkept "stall_is_under_two_seconds|one_fault_leaves_no_doubt" --seeds 24 --peak-unkept)
+  expect_first_failure(slow_repair_for_two repair_ends_in_time --seeds 600 --resends --failures 2)
   # Without the slow start of private uplinks, one seed in three would end in doubt.
   add_test(NAME simulation.slow_start COMMAND simulate --seeds 20 --jobs ${jobs} --jam)
   set_tests_properties(simulation.slow_start PROPERTIES LABELS unit TIMEOUT ${hang_s})
