@@ -25,7 +25,7 @@ muparser and libmatheval evaluate one cell at a time, while a derivative needs i
 
 ## Precision
 
-All is computed in float64. NumPy in float32 would be no reference, since its result depends on the order of operations by more than a tight bound. float32 operands stay so in memory, and are widened as they are loaded.
+All is computed in float64, and [stored so](bugs/derived-values-beyond-float32.md). NumPy in float32 would be no reference, since its result depends on the order of operations by more than a tight bound. float32 operands stay so in memory, and are widened as they are loaded.
 Differences are multiplied by a reciprocal and corrected with two fused operations. That gave a division's bits in the test's thousand cases, so `ddx(u) > 1` falls as NumPy's does.
 
 Two fields of different spacing in one derivative are refused. At first the first one's counted, and the seeded test showed that `ddx(a * b)` then differed from `ddx(b * a)`.
@@ -49,3 +49,8 @@ The Q criterion of three float32 fields of 144 blocks, by `./run bench q-criteri
 
 The load changed more than the code did: NumPy fell from 0.13 to 0.08 meanwhile. Beside the codec's `integrate`, which did not change, the whole work went from 15.4 to 17.0 to 15.5 times that. So neither change has a proven gain.
 A fifth of the time is differences, a sixth copying into frames, and a fifth decoding. Without the correction, differences would take about half as many operations.
+
+Computing a tile in strips of 4,096 cells a plane, so that three planes stay in the second cache, gained nothing: differences took 23 to 25% of the time without it, and 23 to 24% with it, in three profiles of each. So they are bound by their operations, and not by memory.
+The whole evaluator is about 40% of the time. Five times NumPy's 0.5 GB/s would leave 0.4 s for a GB, and all the rest takes 0.8 s, so that target needs cheaper decoding and storing too.
+
+The threads of upkeep have had a niceness of 15 all along, so their priority does not explain the stall that deriving adds to a burst. The next suspects are its packs, which share the disk with the journals, and the memory's bandwidth. Neither has been measured.
