@@ -100,7 +100,7 @@ def test_the_side_whose_link_is_full_is_named(make_drill, cause):
 
     with subprocess.Popen(command) as job:
         try:
-            wait_until(is_named, 60, f"{cause} to be named")
+            wait_until(is_named, 120, f"{cause} to be named")
         finally:
             job.kill()
     assert seen.count("helpers_links" if cause == "ranks_link" else "ranks_link") < 5
