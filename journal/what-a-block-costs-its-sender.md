@@ -49,8 +49,23 @@ SAVED now needs a holder's answer to a question from after the vote. The committ
 |---|---|---|---|
 | 7.8, 8.1 | 6.8, 7.3 | 6.9, 7.7 | 8.3, 8.3 |
 
-So the question was the whole loss. One answer is enough for a block, and the committing helper is often a holder, since both are chosen from the head of the run's set.
+So the question accounted for the loss. One answer is enough for a block, and the committing helper is often a holder, since both are chosen from the head of the run's set.
 It now asks itself if it is one, else a holder that it asks for other blocks, else the first. The others are asked after 5 ms, or at once if that one fails or is known to be late. What counts as proof has not changed.
+
+**That has not ended the loss.** Later, at 42cfc261, `4kb` had 0.87, 0.83 and 0.92 of 68db1369's MB for a CPU-second, side by side, and 0.94, 0.87 and 0.98 of its rate.
+Much else had changed by then, so the rule's own gain is not known, beyond the fewer questions that its test shows. The round trip after the vote remains.
+
+## Against 68db1369
+
+42cfc261 over 68db1369, side by side, in three runs. They were not timed on a quiet machine.
+
+| Scenario | Ranks' CPU | All CPU | Target for all CPU |
+|---|---|---|---|
+| `cost-256kb` | 0.96, 0.92, 0.95 | 1.00, 1.01, 0.99 | 0.33, missed |
+| `cost-4kb` | 0.95, 1.00, 0.95 | 0.98, 1.08, 0.98 | 0.33, missed |
+| `cost-4kb-steps` | 0.87, 0.85, 0.82 | 0.97, 0.97, 0.93 | |
+
+`cost-8mb` shows little there (0.87 to 0.92 of the ranks' CPU), since a busy machine leaves 68db1369 no idle core to shrink on. On a quiet one it was [timed against 02521145](shrinking-only-where-it-pays.md#figures), which shrinks by the same rule as 68db1369.
 
 ## Interfaces
 
