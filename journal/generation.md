@@ -44,6 +44,7 @@ A clone has the same host names, paths and stamps, in a network of its own. Its 
 
 A folder notes the machine's boot id, and its own device and inode. While those are the same, its lock proves that its last helper has ended, and a restart asks nothing. Otherwise the helper leaves a question in the store, and makes no other use of it for 20 s.
 Every running helper looks for its question every 10 s, and answers. A helper that gets an answer stays outside until `take-over`. One that gets none counts as let in at a new place, so a first helper that was only silent leaves when it is back.
+Meanwhile no [other helper](bugs/clone-with-a-new-helper-took-a-run.md) hands over a ledger whose members all wait so, and [none of them drains](bugs/late-boots-drained.md) for want of the store.
 
 | Option | Why not |
 |---|---|

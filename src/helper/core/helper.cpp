@@ -49,6 +49,7 @@ class Helper::Parts {
         feed_(node_, env.kv, config.feed),
         membership_(node_, env.kv, proof_, config.failures, config.pid, std::move(config.dir),
                     config.staging_bytes, std::bind_front(&Members::takes_no_votes, &members_)) {
+    members_.may_be_a_clone = config.ledger.may_be_a_clone;
     membership_.on_copy_astray = config.feed.on_gone_back;
     node_.on_written(std::bind_front(&Feed::note_written, &feed_));
     node_.directory.observe([this] {

@@ -132,9 +132,15 @@ Task<> count_while_in_use(Node& node, LateStore& store) {
   }
 }
 
-// The new incarnation waits outside the pool, like any other that starts without the store.
-Task<> stand_aside_without_store(EventLoop& loop, Helper& helper, const bool& leaving) {
-  while (!helper.is_alone_without_store()) co_await sleep(loop, 100ms);
+// The new incarnation waits outside the pool, like any other that starts without the store. A wait for a twin
+// ends by itself, and after a power loss all that boot late would drain to the first two.
+Task<> stand_aside_without_store(EventLoop& loop, Helper& helper, const LateStore& store,
+                                 const bool& leaving) {
+  constexpr Duration kTimeToProveTheStore = 4s;
+  for (Instant from = loop.now();; co_await sleep(loop, 100ms)) {
+    if (store.awaits_a_twin()) from = loop.now() + kTimeToProveTheStore;
+    if (loop.now() >= from && helper.is_alone_without_store()) break;
+  }
   spdlog::warn("the store is back for the other helpers and not for this one, which drains and waits for it");
   helper.drain(
       [&] { leaving || helper.refusal() ? loop.stop() : restart_process("drained for want of the store"); });
@@ -213,7 +219,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, LateStore& store, co
   const StopSignals signals(loop, drain);
   scope.spawn(drain_when_unfit(loop, store, drain));
   scope.spawn(count_while_in_use(helper.node(), store));
-  scope.spawn(stand_aside_without_store(loop, helper, leaving));
+  scope.spawn(stand_aside_without_store(loop, helper, store, leaving));
   scope.spawn(announce_when_serving(loop, helper, config, store, leaving));
   scope.spawn(stop_when_refused(loop, helper));
   scope.spawn(upgrade::upgrade_store_when_oldest(helper.node()));
@@ -262,6 +268,7 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
 
   LateStore store(pool, config.dir);
   config.store_location = pool.store;
+  config.ledger.may_be_a_clone = [&store] { return store.may_be_a_clone(); };
   config.on_store_proved = [&store] {
     if (const Result<> kept = store.remember(); !kept) spdlog::warn(kept.error().message);
   };

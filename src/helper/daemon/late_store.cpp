@@ -28,6 +28,7 @@ bool lets_blocks_or_votes_go(std::string_view key) {
 LateStore::LateStore(PoolFile pool, std::filesystem::path folder)
     : pool_(std::move(pool)),
       folder_(std::move(folder)),
+      may_be_a_clone_(may_have_a_twin(folder_) != false),
       opener_([this](const std::stop_token& stop) { keep_trying(stop); }) {}
 
 void LateStore::keep_trying(const std::stop_token& stop) {
@@ -38,6 +39,8 @@ void LateStore::keep_trying(const std::stop_token& stop) {
     if (!identity) store = fail(identity.error());
     if (const Result<> alone = store ? await_silence_of_twins(stop, **store) : Result<>(); !alone)
       store = fail(Code::kUnavailable, "{}", alone.error().message);
+    awaits_a_twin_ = false;
+    if (store) may_be_a_clone_ = false;
     const Result<TokenIds> revoked = store ? read_marks(**store, kRevokedTokens) : TokenIds();
     if (!revoked) store = fail(Code::kUnavailable, "{}", revoked.error().message);
     if (const Result<> begun = store ? begin_counting_shards(**store) : Result<>(); !begun)
@@ -66,6 +69,7 @@ Result<> LateStore::await_silence_of_twins(const std::stop_token& stop, Store& s
   const Result<bool> may_have = may_have_a_twin(folder_);
   if (may_have != true) return may_have.map([](bool /*it_has_none*/) {});
   if (Result<> asked = ask_for_a_twin(folder_, store); !asked) return asked;
+  awaits_a_twin_ = true;
   const Error waiting{
       Code::kUnavailable,
       fmt::format("its machine has restarted, so it waits {:g} s for a sign that it is a clone",

@@ -26,6 +26,10 @@ class LateStore final : public ForwardingStore {
   [[nodiscard]] std::optional<Error> refusal() const;
   // The tokens that it had as revoked when it was opened. Nothing until then.
   [[nodiscard]] std::optional<TokenIds> revoked() const;
+  // After a boot, until no twin of its folder has answered: see twins.hpp.
+  [[nodiscard]] bool may_be_a_clone() const { return may_be_a_clone_; }
+  // The store works, and it only waits for that answer.
+  [[nodiscard]] bool awaits_a_twin() const { return awaits_a_twin_; }
   // Ties the helper's folder to this store, which must have been opened.
   [[nodiscard]] Result<> remember();
   // From then on it looks for a copy of its folder, and restarts the process if one has taken its place.
@@ -70,6 +74,8 @@ class LateStore final : public ForwardingStore {
   bool is_due_ = false;                  // The next look at the count.
   std::atomic<bool> is_to_rise_ = true;  // At the next look.
   std::atomic<bool> is_oldest_ = false;
+  std::atomic<bool> may_be_a_clone_;
+  std::atomic<bool> awaits_a_twin_ = false;
   std::optional<ShardCounts> shard_counts_;  // If the store has shards. Only the opener's thread sets it.
   std::jthread opener_;
 };

@@ -34,6 +34,14 @@ Result<Epoch> with_snapshot(Store& store, const RunId& run, Epoch next, const Le
   return write_snapshot(store, run, next, snapshot).map([&] { return std::move(next); });
 }
 
+// Clones have no store while they wait for their twins' answers, but a new helper beside them has.
+bool may_all_be_clones(const MemberStates& states) {
+  const auto is_answer = [](const auto& state) { return state && state->standing < Standing::kForgotten; };
+  const auto may_be = [](const auto& state) { return state && state->may_be_a_clone; };
+  const auto answers = std::ranges::count_if(states, is_answer);
+  return answers > 0 && std::ranges::count_if(states, may_be) == answers;
+}
+
 }  // namespace
 
 Handover::Handover(Node& node, Members& members, RunRef run, Terms terms, Flush flush, Bid& bid)
@@ -208,6 +216,8 @@ Task<Result<>> Handover::prove_head(const Sealed& sealed) {
     if (!later || *later) co_return later.map([](const auto& /*epoch*/) {});
   }
   if (!needs_the_store(from_, sealed.states)) co_return Result<>();
+  if (may_all_be_clones(sealed.states))
+    co_return fail(Code::kUnavailable, "its members' machines have restarted, and may be clones");
   std::vector<std::pair<Incarnation, Standing>> witnesses;
   for (const auto& state : sealed.states) {
     if (state) witnesses.emplace_back(state->incarnation, state->standing);

@@ -13,6 +13,8 @@ class Members {
  public:
   Members(Node& node, Journal& journal);
 
+  std::function<bool()> may_be_a_clone = [] { return false; };  // As in LedgerOptions.
+
   // Until then it answers only for ledgers that it has been given since it started, since it could not tell a
   // restarted one from a wiped one.
   [[nodiscard]] bool recovered() const { return recovered_; }

@@ -86,6 +86,7 @@ void Members::on_seal(const Seal& request, const Caller& caller) {
   state.incarnation = node_.self.incarnation;
   state.may_lack_votes =
       state.standing != Standing::kIntact && (has_unread_entries_ || journal_.has_unread_parts());
+  state.may_be_a_clone = state.standing != Standing::kIntact && may_be_a_clone();
   state.latest = recent_digests_.latest({request.run, state.published - 1});
   for (const Identity& fellow : request.epoch.members) {
     if (is_living(node_.directory, fellow)) state.living.insert(fellow.incarnation);

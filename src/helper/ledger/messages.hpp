@@ -103,8 +103,9 @@ struct LedgerState {
   std::set<Incarnation> living;  // The members that keep their leases, by this one's copy of etcd.
   std::optional<Digest> latest;  // To a seal: that in slot 0 of the last published step, if it knows.
   bool may_lack_votes = false;   // To a seal: its disk failed to read a part of its journal.
+  bool may_be_a_clone = false;   // To a seal: as in LedgerOptions.
   MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem, visits, last, newest,
-                 incarnation, promised, accepted, living, latest, may_lack_votes)
+                 incarnation, promised, accepted, living, latest, may_lack_votes, may_be_a_clone)
 };
 
 // One place for each member of an epoch; empty while it has not answered.

@@ -13,6 +13,8 @@ struct LedgerOptions {
   // Makes sure that no later start has that number, and blocks. Null in a folder that has never been a
   // member, and so cannot have lost a ledger.
   std::function<Result<>()> renew_folder_id;
+  // True from a boot until no twin of its folder has answered through the store.
+  std::function<bool()> may_be_a_clone = [] { return false; };
 };
 
 }  // namespace tp
