@@ -76,7 +76,7 @@ void WriteBack::take(const StepName& step, std::span<const HeldRef> records, Dur
       enqueue(pending, held);
   }
   const Instant due = node_.loop.now() + std::min(longest, wait_of(step, pending));
-  if (due < pending.due) work_.notify();
+  if (due < pending.due || (writes_are_free_ && pending.bytes >= kMostPackBytes)) work_.notify();
   pending.due = std::min(pending.due, due);
   requeue(step, pending);
   if (!is_measuring_ && intake_is_pressed()) scope_.spawn(measure_cost());
@@ -108,13 +108,15 @@ Task<> WriteBack::measure_cost() {
     const auto bytes = static_cast<double>(intake_().received_bytes - received);
     cost_.note(bytes / to_seconds(node_.loop.now() - began),
                puts_ > 0 || head_starts_.is_sending() || puts_ended_ + head_starts_.sends_ended() != ended);
+    if (writes_are_free_ == cost_.allows_writes()) continue;
+    writes_are_free_ = !writes_are_free_;
+    for (auto& [step, pending] : pending_) requeue(step, pending);
+    work_.notify();
   }
   is_measuring_ = false;
 }
 
-bool WriteBack::yields() const {
-  return !holdings_.crowded() && !node_.draining() && intake_is_pressed() && !cost_.allows_writes();
-}
+bool WriteBack::yields() const { return !holdings_.crowded() && !node_.draining() && intake_is_pressed(); }
 
 void WriteBack::take_now(const StepName& step, std::span<const HeldRef> records) {
   take(step, records, 0s);
@@ -159,7 +161,9 @@ void WriteBack::requeue(const StepName& step, Pending& pending) {
   const Instant due = pending.resting || pending.due == Instant::max()
                           ? Instant::max()
                           : pending.due + (pending.awaited && pending.behind ? kHeadStart / 2 : 0s);
-  const bool may_yield = !pending.urgent && !pending.queue.empty();
+  // A pack that could still grow waits out the burst in any case, or the store would get more files.
+  const bool is_free_to_go = writes_are_free_ && (pending.whole || pending.bytes >= kMostPackBytes);
+  const bool may_yield = !pending.urgent && !is_free_to_go && !pending.queue.empty();
   schedule_.set(step, node_.directory.owner_of(step.run),
                 {due, may_yield ? std::max(due, pending.queue.front()->since + kLongestYield) : due,
                  pending.awaited && !pending.behind, pending.bytes <= kSmallPackBytes || is_light(step.run)});

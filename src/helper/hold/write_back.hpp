@@ -104,6 +104,7 @@ class WriteBack {
   LateFiles& late_files_;
   std::function<IntakeState()> intake_;
   WriteCost cost_;
+  bool writes_are_free_ = false;  // Its verdict.
   bool is_measuring_ = false;
   ShardWatch shards_{node_};
   StoreRoom room_;
@@ -112,12 +113,12 @@ class WriteBack {
   WrittenPacks packs_{node_.loop, [this](const StepName& step) {
                         return holdings_.batches().contains(step) || kept_.has(step);
                       }};
-  HeadStarts head_starts_{
-      node_,
-      holdings_,
-      late_files_,
-      {std::bind_front(&WriteBack::queue_for_a_head_start, this), [this] { return writes_ > 0; },
-       [this] { return yields(); }, std::bind_front(&WriteBack::place_for_a_head_start, this)}};
+  HeadStarts head_starts_{node_,
+                          holdings_,
+                          late_files_,
+                          {std::bind_front(&WriteBack::queue_for_a_head_start, this),
+                           [this] { return writes_ > 0; }, [this] { return yields() && !writes_are_free_; },
+                           std::bind_front(&WriteBack::place_for_a_head_start, this)}};
   std::map<StepName, Pending> pending_;
   PackQueue schedule_;                  // Of those. Call requeue() after each change.
   std::set<StepName> lacking_room_;     // Those of them whose last write found no space.
