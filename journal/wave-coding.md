@@ -26,7 +26,23 @@ The turbulence takes about 150, on a machine whose cores are shared. The rest of
 ## Results
 
 The ratio is 38.9, and `wave` has 91% of the lattice's on the atmosphere, which is its worst field. [codec.md](../docs/codec.md#speed-and-ratio) has the speeds.
-With AVX-512 they **miss** the targets, by about a tenth in decoding and by less in encoding.
+With AVX-512 they **miss** the targets, by about a tenth in decoding and by less in encoding. With AVX2, encoding meets its target and decoding **misses** it by a fifth.
+The idle machine gave the same speeds with and without `--no-avx512`, so it seems to lack AVX-512, and the figures for that come from a busy one.
+
+The bursts are from the idle machine: one commit, built to shrink with each coding, in three alternating runs of `./run bench --fields FOLDER links-ranks links-cores`.
+
+| | Lattice | `wave` | Target |
+|---|---|---|---|
+| `links-ranks`, worst stall | 1.36, 1.39, 1.41 s | 1.26, 1.33, 1.22 s | 0.8 of the lattice's. **Missed**: the medians give 0.91 |
+| Its stored MB in a burst | 119 to 121 | 112 to 114 | |
+| `links-cores`, worst stall | 1.01, 1.01, 1.05 s | 1.04, 1.06, 1.02 s | No worse. The ranges overlap, but the median is 3% higher |
+| Its mean stall over all nine bursts | 0.96 s | 1.02 s | |
+| Its stored MB in a burst | 5.9 to 6.0 | 6.0 to 6.2 | |
+
+In `links-ranks` the links alone need 0.88 s for one copy of the stored bytes, and the wire carries 1.25 times those. That is 1.1 s, which is the target itself, so a quicker coding has little more to give there.
+Where each rank has a core the lattice is still a little ahead. One coding for all was kept, since every later reader of those steps would pay for the lattice.
+
+Under ASan and UBSan, GCC had not finished the reader or the writer after 80 s each. With a step's parts left as functions of their own in such builds, they take 15 and 21 s, with every check on.
 
 ## What each change gave
 

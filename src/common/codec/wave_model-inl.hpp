@@ -22,17 +22,17 @@ struct Prediction {
   Shorts distance;  // From `code`, in 64ths.
   Shorts context;
 
-  [[nodiscard]] HWY_INLINE Shorts number_of(Shorts actual) const {
+  [[nodiscard]] TP_WAVE_INLINE Shorts number_of(Shorts actual) const {
     return zigzag(((code - actual) ^ flip) - flip);
   }
 
-  [[nodiscard]] HWY_INLINE Shorts code_of(Shorts number) const {
+  [[nodiscard]] TP_WAVE_INLINE Shorts code_of(Shorts number) const {
     const Shorts sign = ones_where(hn::TestBit(number, all(1))) ^ flip;
     return (code + flip) - (hn::ShiftRight<1>(number) ^ sign);
   }
 
   // In 32nds.
-  [[nodiscard]] HWY_INLINE Shorts error_of(Shorts number) const {
+  [[nodiscard]] TP_WAVE_INLINE Shorts error_of(Shorts number) const {
     constexpr uint16_t kMostError = 1000;
     const Shorts whole = hn::ShiftLeft<5>(hn::Min(hn::AverageRound(number, all(0)), all(kMostError)));
     const Shorts part = hn::ShiftRight<1>(distance);
@@ -43,19 +43,19 @@ struct Prediction {
 // One vector of cells, at one time.
 class Cells {
  public:
-  HWY_INLINE Cells(const WaveHistory::Moment& moment, size_t lane) : moment_(moment), lane_(lane) {}
+  TP_WAVE_INLINE Cells(const WaveHistory::Moment& moment, size_t lane) : moment_(moment), lane_(lane) {}
 
-  [[nodiscard]] HWY_INLINE Shorts zone() const {
+  [[nodiscard]] TP_WAVE_INLINE Shorts zone() const {
     return hn::ShiftRight<12>(shorts_at(moment_.zones + lane_) * shorts_at(moment_.zone_pickers + lane_));
   }
 
-  [[nodiscard]] HWY_INLINE Shorts mark_context() const {
+  [[nodiscard]] TP_WAVE_INLINE Shorts mark_context() const {
     return (marks({0, 0, -1}) & all(1)) | hn::ShiftLeft<1>(marks({0, -1, 1}) & all(7)) |
            hn::ShiftLeft<4>(marks({-1, 0, 1}) & all(7)) | hn::ShiftLeft<7>(marks({-1, -1, 0}) & all(1)) |
            hn::ShiftLeft<8>(marks({-1, 1, 0}) & all(1));
   }
 
-  [[nodiscard]] HWY_INLINE Prediction predict(const WaveModel& model, Shorts zone) const {
+  [[nodiscard]] TP_WAVE_INLINE Prediction predict(const WaveModel& model, Shorts zone) const {
     const Shorts level = level_of_errors();
     const Wide sums = weighted_sums(model, zone);
     Wide raised;
@@ -71,7 +71,7 @@ class Cells {
   }
 
   // To its neighbours an escape has the code before it, and a place with no cell has zero.
-  HWY_INLINE void keep(Choice is_coded, Choice is_escape, Shorts code, Shorts error) const {
+  TP_WAVE_INLINE void keep(Choice is_coded, Choice is_escape, Shorts code, Shorts error) const {
     const Shorts left = code_of({0, 0, -1});
     const Wide pairs = joined(hn::IfThenElse(is_coded, code, hn::IfThenElseZero(is_escape, left)), left);
 #pragma GCC unroll 2
@@ -79,44 +79,44 @@ class Cells {
     hn::Store(hn::IfThenElseZero(is_coded, error), kShorts, shorts_of({}, WaveHistory::kErrors));
   }
 
-  HWY_INLINE void keep_marks(Choice is_escape) const {
+  TP_WAVE_INLINE void keep_marks(Choice is_escape) const {
     hn::Store(hn::ShiftLeft<1>(marks({0, 0, -1})) - ones_where(is_escape), kShorts,
               shorts_of({}, WaveHistory::kMarks));
   }
 
  private:
-  [[nodiscard]] HWY_INLINE uint16_t* row_of(Neighbour to) const {
+  [[nodiscard]] TP_WAVE_INLINE uint16_t* row_of(Neighbour to) const {
     return moment_.planes[-to.z][to.x + static_cast<int>(kLaneLag) * to.y];
   }
-  [[nodiscard]] HWY_INLINE uint16_t* shorts_of(Neighbour to, size_t section) const {
+  [[nodiscard]] TP_WAVE_INLINE uint16_t* shorts_of(Neighbour to, size_t section) const {
     return row_of(to) + (section * moment_.section + lane_) + to.y;
   }
-  [[nodiscard]] HWY_INLINE uint32_t* pairs_at(Neighbour to, size_t half) const {
+  [[nodiscard]] TP_WAVE_INLINE uint32_t* pairs_at(Neighbour to, size_t half) const {
     const size_t odd = kLanes == 1 ? lane_ % 2 : 0;
     const int lane = static_cast<int>(odd + half) + to.y;
     return reinterpret_cast<uint32_t*>(row_of(to) + ((lane & 1) * moment_.section + lane_ - odd)) +
            (lane >> 1);
   }
   static constexpr bool is_newest_above(Neighbour to) { return to.z == 0 && to.y == -1 && to.x >= 0; }
-  [[nodiscard]] HWY_INLINE Shorts lanes_in(size_t section, Neighbour to) const {
+  [[nodiscard]] TP_WAVE_INLINE Shorts lanes_in(size_t section, Neighbour to) const {
     return is_newest_above(to) ? one_lane_before(shorts_of(to, section) + 1)
                                : shorts_at(shorts_of(to, section));
   }
-  [[nodiscard]] HWY_INLINE Wide pairs(Neighbour to) const {
+  [[nodiscard]] TP_WAVE_INLINE Wide pairs(Neighbour to) const {
     Wide both;
     both.front() = kLanes > 1 && is_newest_above(to) ? one_lane_before(pairs_at(to, 0) + 1)
                                                      : hn::LoadU(kWords, pairs_at(to, 0));
     both.back() = hn::LoadU(kWords, pairs_at(to, kHalves - 1));
     return both;
   }
-  [[nodiscard]] HWY_INLINE Shorts code_of(Neighbour to) const { return low_of(pairs(to)); }
-  [[nodiscard]] HWY_INLINE Shorts error(Neighbour to) const { return lanes_in(WaveHistory::kErrors, to); }
+  [[nodiscard]] TP_WAVE_INLINE Shorts code_of(Neighbour to) const { return low_of(pairs(to)); }
+  [[nodiscard]] TP_WAVE_INLINE Shorts error(Neighbour to) const { return lanes_in(WaveHistory::kErrors, to); }
   // The neighbour's mark, and in higher bits those to its left.
-  [[nodiscard]] HWY_INLINE Shorts marks(Neighbour to) const { return lanes_in(WaveHistory::kMarks, to); }
+  [[nodiscard]] TP_WAVE_INLINE Shorts marks(Neighbour to) const { return lanes_in(WaveHistory::kMarks, to); }
 
   // The nearest pairs come last, since they are the last to be known.
   template <class Term>
-  [[nodiscard]] HWY_INLINE Wide sum_of(Term term) const {
+  [[nodiscard]] TP_WAVE_INLINE Wide sum_of(Term term) const {
     Wide sums;
     sums.fill(hn::Set(kWords, 1U << (kWaveWeightBits - 1)));
 #pragma GCC unroll 12
@@ -143,7 +143,7 @@ class Cells {
     return sums;
   }
 
-  [[nodiscard]] HWY_INLINE Wide weighted_sums(const WaveModel& model, Shorts zone) const {
+  [[nodiscard]] TP_WAVE_INLINE Wide weighted_sums(const WaveModel& model, Shorts zone) const {
     if (model.wraps) return sum_of_differences(*this, model, zone);
     if (kParts > 1 && !any(is_less(all(kMiddleZone), zone))) {
       return sum_of([&](size_t pair, size_t /*half*/, Words codes) HWY_ATTR {
@@ -157,7 +157,7 @@ class Cells {
   }
 
   // Half octaves of a weighted mean: the exponent of the float, and one bit more.
-  [[nodiscard]] HWY_INLINE Shorts level_of_errors() const {
+  [[nodiscard]] TP_WAVE_INLINE Shorts level_of_errors() const {
     const auto mean = [](Shorts a, Shorts b) HWY_ATTR { return hn::AverageRound(a, b); };
     const Shorts behind = mean(mean(error({-1, 0, 0}), mean(error({-1, 0, 1}), error({-1, 0, -1}))),
                                mean(error({-1, -1, 0}), error({-1, 1, 0})));
@@ -177,7 +177,7 @@ class Cells {
 // Calls `step(moment, first lane, codes)` for each time, and in it for each group that is under way. A writer
 // finds the step's codes from the sheet there, and a reader leaves them there for the sheet.
 template <bool kReads, class Sheet, class Step>
-HWY_INLINE void walk(const WaveShape& shape, bool has_escapes, Sheet* sheet, Step& step) {
+TP_WAVE_INLINE void walk(const WaveShape& shape, bool has_escapes, Sheet* sheet, Step& step) {
   constexpr size_t kSquare = kGroupLanes * kGroupLanes;
   constexpr size_t kGroupLag = kLaneLag * kGroupLanes;
   const WaveHistory history(shape, has_escapes);

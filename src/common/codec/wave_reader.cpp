@@ -21,7 +21,7 @@ struct StepReader {
   const uint16_t* end;
   Group<ReaderStates> states;
 
-  HWY_INLINE void operator()(const WaveHistory::Moment& moment, size_t lane, uint16_t* codes) {
+  TP_WAVE_INLINE void operator()(const WaveHistory::Moment& moment, size_t lane, uint16_t* codes) {
     words = std::min(words, end);
     Group<Shorts> zones;  // Of the cells that are coded.
     Group<Choice> escapes;
@@ -46,7 +46,7 @@ struct StepReader {
     }
   }
 
-  HWY_INLINE Choice read_marks(const Cells& cells, Choice is_cell, ReaderStates& state) {
+  TP_WAVE_INLINE Choice read_marks(const Cells& cells, Choice is_cell, ReaderStates& state) {
     const Shorts first_escape = first_escape_slot(tables, cells.mark_context());
     const Choice is_escape = hn::AndNot(is_less(state.slot(), first_escape), is_cell);
     state.take(only_for(is_cell, range_of_mark(is_escape, first_escape)), words);
@@ -54,8 +54,8 @@ struct StepReader {
     return is_escape;
   }
 
-  HWY_INLINE void read_numbers(const WaveHistory::Moment& moment, size_t lane, const Group<Shorts>& zones,
-                               Group<Prediction>& predictions, Group<Shorts>& numbers) {
+  TP_WAVE_INLINE void read_numbers(const WaveHistory::Moment& moment, size_t lane, const Group<Shorts>& zones,
+                                   Group<Prediction>& predictions, Group<Shorts>& numbers) {
     Group<Shorts> counts;
     Shorts most = all(0);
 #pragma GCC unroll 2

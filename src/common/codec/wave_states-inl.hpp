@@ -21,7 +21,7 @@ struct Range {
 
 // A binary search among the tokens of each lane's context, which `is_lower(middle slot, half)` steers.
 template <class IsLower>
-HWY_INLINE Range search_tokens(const WaveTables& tables, Shorts context, IsLower is_lower) {
+TP_WAVE_INLINE Range search_tokens(const WaveTables& tables, Shorts context, IsLower is_lower) {
   Shorts start = all(0);
   Eight ends = token_ends(tables, context, 0);
   // Large tokens are rare, and only AVX-512 looks them up for less than a branch costs.
@@ -42,13 +42,13 @@ HWY_INLINE Range search_tokens(const WaveTables& tables, Shorts context, IsLower
   return {start, ends[0]};
 }
 
-HWY_INLINE Range range_of_token(const WaveTables& tables, Shorts context, Shorts token) {
+TP_WAVE_INLINE Range range_of_token(const WaveTables& tables, Shorts context, Shorts token) {
   return search_tokens(tables, context, [&](Shorts /*middle*/, size_t half) HWY_ATTR {
     return (token & all(half)) == all(0);
   });
 }
 
-HWY_INLINE Range range_at_slot(const WaveTables& tables, Shorts context, Shorts slot, Shorts& token) {
+TP_WAVE_INLINE Range range_at_slot(const WaveTables& tables, Shorts context, Shorts slot, Shorts& token) {
   token = all(0);
   return search_tokens(tables, context, [&](Shorts middle, size_t half) HWY_ATTR {
     const Choice lower = is_less(slot, middle);
@@ -58,11 +58,11 @@ HWY_INLINE Range range_at_slot(const WaveTables& tables, Shorts context, Shorts 
 }
 
 // The other lanes get all slots, which leaves their states as they are.
-HWY_INLINE Range only_for(Choice lanes, Range range) {
+TP_WAVE_INLINE Range only_for(Choice lanes, Range range) {
   return {hn::IfThenElseZero(lanes, range.start), hn::IfThenElse(lanes, range.end, all(kWaveSlots))};
 }
 
-HWY_INLINE Range range_of_mark(Choice is_escape, Shorts first_escape) {
+TP_WAVE_INLINE Range range_of_mark(Choice is_escape, Shorts first_escape) {
   return {hn::IfThenElseZero(is_escape, first_escape),
           hn::IfThenElse(is_escape, all(kWaveSlots), first_escape)};
 }
@@ -74,9 +74,9 @@ struct ReaderStates {
   Shorts low;
   Shorts high;
 
-  [[nodiscard]] HWY_INLINE Shorts slot() const { return low & all(kWaveSlots - 1); }
+  [[nodiscard]] TP_WAVE_INLINE Shorts slot() const { return low & all(kWaveSlots - 1); }
 
-  HWY_INLINE void take(Range range, const uint16_t*& words) {
+  TP_WAVE_INLINE void take(Range range, const uint16_t*& words) {
     const Shorts size = range.end - range.start;
     const Shorts rest = slot() - range.start;
     const Shorts quotient = hn::ShiftLeft<16 - kWaveSlotBits>(high) | hn::ShiftRight<kWaveSlotBits>(low);
@@ -88,7 +88,7 @@ struct ReaderStates {
     refill(hn::AndNot(carries, top == all(0)), words);
   }
 
-  HWY_INLINE Shorts take_bits(Shorts count, const uint16_t*& words) {
+  TP_WAVE_INLINE Shorts take_bits(Shorts count, const uint16_t*& words) {
     const Shorts bits = hn::AndNot(shifted_left(all(UINT16_MAX), count), low);
     low = shifted_right(low, count) | shifted_left(high + high, count ^ all(kMostBitsAtOnce));
     high = shifted_right(high, count);
@@ -97,7 +97,7 @@ struct ReaderStates {
   }
 
  private:
-  HWY_INLINE void refill(Choice is_low, const uint16_t*& words) {
+  TP_WAVE_INLINE void refill(Choice is_low, const uint16_t*& words) {
     high = hn::IfThenElse(is_low, low, high);
     low = expand(low, is_low, words);
   }
@@ -108,7 +108,7 @@ struct ReaderStates {
 struct WriterStates {
   Wide states;
 
-  HWY_INLINE void put(Range range, uint16_t*& words) {
+  TP_WAVE_INLINE void put(Range range, uint16_t*& words) {
     const Shorts size = range.end - range.start;
     spill(hn::ShiftLeft<16 - kWaveSlotBits>(size) - all(1), words);
     const Wide sizes = widened(size);
@@ -128,7 +128,7 @@ struct WriterStates {
     }
   }
 
-  HWY_INLINE void put_bits(Shorts bits, Shorts count, uint16_t*& words) {
+  TP_WAVE_INLINE void put_bits(Shorts bits, Shorts count, uint16_t*& words) {
     spill(shifted_right(all(UINT16_MAX), count), words);
     const Wide counts = widened(count);
     const Wide low_bits = widened(hn::AndNot(shifted_left(all(UINT16_MAX), count), bits));
@@ -139,7 +139,7 @@ struct WriterStates {
 
  private:
   // A state whose high half is over `most` gives up its low half.
-  HWY_INLINE void spill(Shorts most, uint16_t*& words) {
+  TP_WAVE_INLINE void spill(Shorts most, uint16_t*& words) {
     push_front(low_of(states), high_of(states) > most, words);
     const Wide limits = joined(all(UINT16_MAX), most);
 #pragma GCC unroll 2
@@ -150,11 +150,11 @@ struct WriterStates {
 };
 
 // How many low bits a number loses in a context.
-HWY_INLINE Shorts shift_of(Shorts context) {
+TP_WAVE_INLINE Shorts shift_of(Shorts context) {
   return hn::ShiftRight<1>(hn::SaturatedSub(context, all(kSplitContexts - 2)));
 }
 
-HWY_INLINE Shorts token_of(Shorts number, Shorts context) {
+TP_WAVE_INLINE Shorts token_of(Shorts number, Shorts context) {
   alignas(16) static constexpr TokenBytes kUpTo15{0, 1, 2, 3, 4, 5, 6, 7, 8, 8, 9, 9, 10, 10, 10, 10};
   alignas(16) static constexpr TokenBytes kMoreByEights{0, 0, 1, 2, 3, 3, 3, 3, 4, 4, 4, 4, 4, 4, 4, 4};
   const Shorts top = hn::Min(shifted_right(number, shift_of(context)), all(kLeastOfLastToken));
@@ -163,12 +163,12 @@ HWY_INLINE Shorts token_of(Shorts number, Shorts context) {
          ones_where(top == all(kLeastOfLastToken));
 }
 
-HWY_INLINE Shorts least_number_of(Shorts token, Shorts context) {
+TP_WAVE_INLINE Shorts least_number_of(Shorts token, Shorts context) {
   return shifted_left(byte_at(kLeastOfToken, token), shift_of(context));
 }
 
 // Over kMostBitsAtOnce stands for 16.
-HWY_INLINE Shorts plain_bits_of(Shorts token, Shorts context) {
+TP_WAVE_INLINE Shorts plain_bits_of(Shorts token, Shorts context) {
   return byte_at(kPlainBitsOfToken, token) + shift_of(context);
 }
 

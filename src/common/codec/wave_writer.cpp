@@ -44,7 +44,7 @@ struct Notes {
     Shorts number;
   };
 
-  [[nodiscard]] HWY_INLINE Numbers numbers_at(size_t step, size_t part) const {
+  [[nodiscard]] TP_WAVE_INLINE Numbers numbers_at(size_t step, size_t part) const {
     const size_t at = step * kGroupLanes + part * kLanes;
     const Shorts symbol = shorts_at(symbols + at);
     return {symbol != all(kNoSymbol), hn::ShiftRight<kNumberBits>(symbol),
@@ -58,7 +58,7 @@ struct StepNoter {
   Notes notes;
   size_t step = 0;
 
-  HWY_INLINE void operator()(const WaveHistory::Moment& moment, size_t lane, const uint16_t* codes) {
+  TP_WAVE_INLINE void operator()(const WaveHistory::Moment& moment, size_t lane, const uint16_t* codes) {
     Group<Shorts> numbers;
     Shorts coded = all(0);
     Shorts used = all(0);
@@ -112,7 +112,7 @@ HWY_NOINLINE void note_steps(const WaveShape& shape, const WaveModel& model, con
 // Neighbours mostly have one symbol, so they count it apart, and do not wait for each other.
 class SymbolCounter {
  public:
-  HWY_INLINE void add(Shorts symbols) {
+  TP_WAVE_INLINE void add(Shorts symbols) {
     const auto lanes = lanes_of(symbols);
 #pragma GCC unroll 8
     for (size_t lane = 0; lane < kLanes; ++lane) ++counts_[lanes[lane]][lane % kWays];
@@ -153,8 +153,8 @@ HWY_NOINLINE WaveCounts count_samples(const Notes& notes, size_t steps, bool has
   return counts;
 }
 
-HWY_INLINE void put_numbers(const Notes& notes, size_t step, const WaveTables& tables,
-                            Group<WriterStates>& states, uint16_t*& words) {
+TP_WAVE_INLINE void put_numbers(const Notes& notes, size_t step, const WaveTables& tables,
+                                Group<WriterStates>& states, uint16_t*& words) {
   Group<Range> ranges;
   Group<Shorts> plain;
   Group<Shorts> counts;
