@@ -47,11 +47,15 @@ Real processes, in the setting of `./run bench peak-faults`. These are single ru
 | 8 | A kill at 4.3 s | 10.8 s | 13.0 s | 2.8 s |
 | 8 | A kill at 7.7 s | 10.0 s | 13.6 s | 2.0 s |
 | 8 | A pause at 4.3 s | 10.7 s | 12.4 s | 2.5 s |
+| 7 | None, in a later series | 10.8 s | 12.4 s | |
+| 8 | A cut at 0.9 s | 10.2 s | 11.8 s | Under 1 s |
+| 8 | A cut at 6.1 s | 10.1 s | 13.8 s | 2.0 s |
+| 8 | A pause at 7.8 s | 10.2 s | 16.4 s | 1.8 s |
 | 18 | None | 14.0 s | 17.7 s | |
 | 19 | A kill at 5 s | 14.4 s | 18.1 s | 1.4 s |
 | 19 | A pause at 5 s | 15.0 s | 17.6 s | 1.2 s |
 
-No send ended in doubt, and no answer took over 1.3 s.
+No send ended in doubt, and no answer took over 1.4 s. The late pause added 4.0 s to the time until the step was visible, which misses the aim of 3 s and was not traced.
 
 ## Wrong guesses
 
