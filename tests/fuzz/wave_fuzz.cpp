@@ -28,7 +28,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size < 8) return 0;
   const tp::CodecSettings settings{
       .dtype = static_cast<tp::Dtype>(data[0] % 16 < 10 ? data[0] % 16 : data[0] % 2),
-      .error = data[0] / 32 * 0.3,
+      .error = (data[0] >> 5) * 0.3,
       .pointwise = (data[0] & 16) != 0};
   tp::Extent extent{data[1] % 40U + 1, data[2] + 1U, 1};
   extent[2] = tp::codec::divide_up(tp::codec::kLeastWaveCells + data[3], tp::cells_in(extent));
