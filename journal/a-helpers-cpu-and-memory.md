@@ -20,7 +20,8 @@ The guess that the passes over bytes were worth most was wrong for copies, and r
 
 ## What is left to the roofline
 
-The aim is missed. The loop's thread has 62% of what remains, and no line of it is large: going to sleep and waking others 11%, receiving 8%, sending 5%, malloc 5%, and the checks on arrival 4%.
+The aim is missed. In two pairs side by side on a busy machine, `cost-8mb` took the helpers 0.84 and 0.88 of 68db1369's CPU, and `cost-4kb` 1.04 and 1.00.
+The loop's thread has 62% of what remains, and no line of it is large: going to sleep and waking others 11%, receiving 8%, sending 5%, malloc 5%, and the checks on arrival 4%.
 A block is about seven messages in and seven out: offer, grant, bytes, progress, receipt, the sender's word on partners, and its shares of parity, prepare and commit. Each wakes the loop.
 Only fewer messages for a block would halve that, which is what extents with credit granted ahead are for. Blocks of 4 KB have no passes to save, and are as before.
 

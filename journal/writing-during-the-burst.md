@@ -24,6 +24,8 @@ Nothing can leave before a helper has its first section. At 5 MiB of a share of 
 A bare comparison of means would not do: a helper that gets four records a second has samples of 0 or 22 MB/s, and the one helper that yields by chance sets the step's time. So a loss counts only beyond two standard errors. A full link has a steady rate, and four samples show a loss of a tenth.
 Each verdict is tried again after 10 s of pressed intake. A helper sees only what its own writes cost its own intake, not what they cost others on a shared switch.
 
+At first every pack that was due could go. But packs on their way kept the cache crowded, so the next were cut at 16 MB, and `visible-full-links` had 10.3 packs a step instead of 6. Now only full packs go while intake is pressed, and the rest is sent ahead.
+
 ## How to write early without more files
 
 | Option | Outcome |
@@ -49,6 +51,17 @@ Both changes together, against the same build with both switched off, on four co
 | `visible-s3` | 5.87 | 5.12, 5.74 | 2.58; 2.62, 2.75 | 8 in both |
 
 In those loads neither change can gain alone: there is no early pack to release, and no section while write-back yields. One early run of `visible-s3` had a step of 11 s, as had 68db1369 beside it. Its cause was not found.
+
+Against 68db1369, which also differs in how ranks shrink. This is one pair each, side by side on four cores at a load average of about 150, so it is no timing on a quiet machine. That is still to be made.
+
+| | Due to visible, s: 68db1369, now | Stall, s | Packs a step |
+|---|---|---|---|
+| `visible-s3` | 8.37, 5.20 | 3.01, 2.72 | 8, 8 |
+| `visible-folder` | 7.00, 5.34 | 2.89, 2.61 | 8, 8 |
+| `visible-full-links` | 6.31, 4.35 | 2.73, 2.47 | 7.7, 6 |
+| `visible-one-rate` | 7.00, 5.88 | 3.08, 3.15 | 8, 6 |
+
+The last two were short of CPU, so they do not show that the verdict is right on a link with one rate. Only made-up samples show that so far.
 
 ## What is left
 
