@@ -3,6 +3,8 @@
 
 #include <curl/curl.h>
 
+#include <set>
+
 #include "common/base/buffer.hpp"
 #include "common/store/s3_location.hpp"
 
