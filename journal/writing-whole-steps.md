@@ -57,7 +57,7 @@ A connection counts its writer's steps from `open` on. If another one ends steps
 Asking only for steps of several parts was weighed too. A search reads the very register that the writer is about to commit, in several rounds of a quorum, and every large step of a burst would pay that.
 
 The two connections are nearly always a rank's and its worker's. So connections posted each saved step in 24 KB of memory that forked processes share, and a step caught up with that before its first part left. It took no message and no wait.
-`test_an_overtaken_connection_may_end_a_step_of_several_parts` and `test_also_in_turns_with_a_forked_worker` show it. A spawned worker or another program shares no memory, and still got the conflict.
+`test_an_overtaken_connection_may_end_a_step_of_several_parts` and `test_a_connection_may_end_steps_of_several_parts_in_turns_with_a_fork` show it. A spawned worker or another program shares no memory, and still got the conflict.
 
 ### Binding the index late
 
@@ -78,4 +78,4 @@ One function recounts the row of unsaved steps from each answer. The shared memo
 | Ask while later guesses are under way | Their late refusals would hit the steps that had moved to their indexes |
 
 **Cost.** One read of a quorum for each step of several parts, whose parts now wait for the ledger. Two programs that write one seat at the same time still conflict.
-`test_also_if_another_program_has_overtaken_it` and the seeded `test_connections_that_take_turns_with_resends_and_large_steps_get_no_conflict` show it.
+`test_a_connection_that_another_program_has_overtaken_may_send_a_step_twice` and the seeded `test_connections_that_take_turns_with_resends_and_large_steps_get_no_conflict` show it.

@@ -12,6 +12,6 @@ A connection at first kept its name, so one that was taken just after the uplink
 
 **Limit.** A kernel without `unix_diag`, or before 5.3, does not say who has a name. Ranks then use private uplinks.
 
-**Test.** `test_a_rank_has_an_uplink_though_another_user_has_its_name` and `test_also_if_that_user_takes_it_as_the_rank_s_uplink_dies`.
+**Test.** `test_a_rank_has_an_uplink_though_another_user_has_its_name` and `test_a_rank_has_an_uplink_if_another_user_takes_its_name_as_it_dies`.
 
 **Cost.** One listing of the machine's Unix sockets for each link to an uplink, or for [a row of them](connections-listed-every-socket.md).

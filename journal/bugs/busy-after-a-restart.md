@@ -21,16 +21,16 @@ The first argument takes a process that has heard nothing. But it has opened the
 A ledger that has lost its quorum gives none. To fail `open` then was tried, and kept jobs from buffering through a repair. So a named run is opened after 3 s all the same, and until the answer comes any block may have a vote.
 Such a block is never BUSY. It is sent as any other, since that repairs lost copies. If it finds no room, the rank reads its vote and has a copy looked for, and answers SAVED or a conflict.
 Failing that it is IN_DOUBT, as is the ending of a whole step, whose parts may be lost. Other blocks are still BUSY.
-A finished run has no ledger to ask, and a tester got BUSY for its published blocks from a silent pool. No block of such a run is BUSY now (`test_nor_that_a_block_of_a_finished_run_is`).
+A finished run has no ledger to ask, and a tester got BUSY for its published blocks from a silent pool. No block of such a run is BUSY now (`test_a_block_of_a_finished_run_is_not_busy_at_the_quota`).
 
-`open` takes no further message. The set is empty as a job starts, and has at most the 524,288 blocks that may be open. `test_nor_that_a_saved_block_of_an_unpublished_step_is` shows it.
+`open` takes no further message. The set is empty as a job starts, and has at most the 524,288 blocks that may be open. `test_a_saved_block_of_an_unpublished_step_is_not_busy_at_the_quota` shows it.
 
 ## What has no fix
 
 A rival that saves the block after this process has opened the run. Let the pool fall silent, and the process send. In one history the rival has saved the block just before the silence, and in another there is no rival. The process has had the same messages in both:
 to tell it of each save first would make a rival's SAVED wait for a process that may be paused. So it answers the same, within 2 s. IN_DOUBT in both would leave every send in an outage neither acknowledged nor refused.
 
-BUSY is safe there. A retry is SAVED if its values are the rival's, and a conflict if not. `test_nor_that_a_block_is_which_a_rival_has_saved_since` is expected to fail.
+BUSY is safe there. A retry is SAVED if its values are the rival's, and a conflict if not. `test_a_block_that_a_rival_has_saved_since_is_not_busy_at_the_quota` is expected to fail.
 
 Two ways round were weighed against this argument. IN_DOUBT only where the roster shows another writer fails, since the rival may open the run after this process last heard of the roster.
 A lease on each block, which a rival must wait out, makes the rival's SAVED wait for a paused process, or rests on clocks.

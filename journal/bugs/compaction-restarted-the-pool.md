@@ -9,4 +9,4 @@ A backup that only lacks newer keys used to defeat that. So whoever deletes an e
 
 **Where it ends.** A restore passes if it was compacted, lacks only entries or hints, and someone has written the barrier since. Helpers treat those as deleted, and write them again.
 
-**Test.** `test_nor_does_a_compaction_past_all_that_they_have_seen`.
+**Test.** `test_a_compaction_past_all_that_helpers_have_seen_restarts_nobody`.

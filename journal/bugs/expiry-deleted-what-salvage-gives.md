@@ -6,6 +6,6 @@
 
 **Fix.** `has_anything_to_salvage` examines the steps with the calls that `salvage` makes. A lost snapshot is an error, which `status` shows.
 
-**Test.** `test_so_do_the_parts_of_a_step_that_was_never_ended` and `Visit.KeepsARunThatHasLostItsLastSnapshot`.
+**Test.** `test_the_parts_of_a_step_that_was_never_ended_keep_their_run` and `Visit.KeepsARunThatHasLostItsLastSnapshot`.
 
 **Cost.** A few listings when a run expires.

@@ -17,6 +17,6 @@ and a date in 2547 among dates in 2000 reads as 1963, since it takes the array's
 
 **Cost.** One more read for each step that has such a field. A field whose dates cross 1678 or 2262 in the standard calendar now stays numbers, even where its first and last cells would have led xarray to cftime.
 
-**Tests.** `test_so_do_a_field_s` and `test_a_field_that_xarray_can_decode_keeps_its_dates`.
+**Tests.** `test_a_field_s_times_that_xarray_cannot_decode_stay_numbers` and `test_a_field_that_xarray_can_decode_keeps_its_dates`.
 
 **A `missing_value` of 1e20 hid the true maximum,** since statistics counted it. They [no longer do](../marks-of-no-data.md). If an older step's extreme is that number, the field's times stay numbers. The test is `test_a_far_time_is_seen_behind_a_farther_missing_value`.

@@ -16,4 +16,4 @@ The writer now waits for a close for all of its 60 s, and says so if it leaves f
 **Those limits** still let `finish` return first if publishing stood still. They are gone: once every step is complete, `finish` waits for the close under its caller's timeout, as `flush` does, and says so each minute.
 It waits for no peer. Each rank flushes before it asks, so the last one finds the steps complete, and the job cannot end before the close. A step with a lost block needs a writer, and keeps the old limits, as does a `close` after a `finish` that has timed out.
 
-The price is that a job holds its machines through an outage of the store, unless it sets a timeout. `test_and_for_publishing_that_stands_still` and `tests/writer/finishing_test.cpp` show it.
+The price is that a job holds its machines through an outage of the store, unless it sets a timeout. `test_finish_waits_for_publishing_that_stands_still` and `tests/writer/finishing_test.cpp` show it.

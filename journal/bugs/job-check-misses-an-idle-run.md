@@ -16,6 +16,6 @@
 
 Such a run was still missed if the job had another. It now keeps its mark in `.unfinished` until it has the step that `finish` named, or is closed, so the ordinary listing has it. The store is also searched if that listing is cut short.
 
-**Test.** `test_also_beside_a_run_that_it_finds`.
+**Test.** `test_a_job_fails_for_an_idle_run_s_unsent_steps_beside_a_run_that_it_finds`.
 
 **Cost.** `status` lists such a run too.

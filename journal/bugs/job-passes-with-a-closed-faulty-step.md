@@ -8,4 +8,4 @@
 
 **Fix.** It waits up to 10 s for the closing to end, and then fails the job for any unpublished step. It also passed a closed run whose `finish` had named a step that was never sent, so a run's status now has that step.
 
-**Tests.** `test_a_job_fails_for_a_faulty_step_of_a_run_that_it_has_closed` and `test_and_for_those_of_a_run_that_it_has_closed`.
+**Tests.** `test_a_job_fails_for_a_faulty_step_of_a_run_that_it_has_closed` and `test_a_job_fails_for_unsent_steps_of_a_run_that_it_has_closed`.

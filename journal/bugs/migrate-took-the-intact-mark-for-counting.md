@@ -7,6 +7,6 @@ The same guess filed the copies of any run but a simulation's first under a remo
 
 **Fix.** A run with the mark counts as young unless an earlier release has claimed it and recorded no members. Later releases record them before the first vote.
 
-**Test.** `test_so_does_one_that_made_the_intact_mark_and_counted_no_generations`, with two archives that 577738b wrote.
+**Test.** `test_a_killed_pool_with_an_intact_mark_and_no_generations_keeps_its_blocks`, with two archives that 577738b wrote.
 
 **Cost.** A listing and a read for each run. By reading, a run of cbc8131 that was killed between its claim and its first record needs `--without-missing` if etcd is lost too. It had no votes.

@@ -13,4 +13,4 @@
 **Since** runs are [computed](../computed-runs.md), nothing is forwarded. The ranks beside `mpirun` refuse a bare `TIDEPOOL_RUN`, and `tidepool run --name` gives a name to all.
 
 A tester found that any word with the variable's name on `mpirun`'s line passed for `-x`, as did a `-x` for only one of its programs. The launch was then split, and ended with 0.
-Each program must now have the option: `test_also_if_its_line_only_mentions_the_variable` and `test_or_passes_it_to_only_one_of_its_programs`.
+Each program must now have the option: `test_a_launch_fails_if_its_line_only_mentions_the_run_s_variable` and `test_a_launch_fails_if_only_one_of_its_programs_gets_the_run_s_name`.

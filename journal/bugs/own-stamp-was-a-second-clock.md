@@ -6,7 +6,7 @@
 
 **Fix.** The date counts on NFS, or if it differs from this machine's clock. The command asks the pool's seeds for the time. On a shared file system a lone clock expires nothing by age, unless the pool is a local one, whose steps that clock has dated. A pool believes no jump that a second clock has not borne out.
 
-**Tests.** `test_a_date_that_the_commands_own_clock_stamped_is_no_evidence` and `test_nor_does_it_bear_out_a_jump_of_a_pools_only_clock`.
+**Tests.** `test_a_date_that_the_commands_own_clock_stamped_is_no_evidence` and `test_the_commands_own_date_does_not_bear_out_a_jump_of_a_pools_only_clock`.
 
 **Cost.** After a right jump of a local pool's clock, as when a laptop wakes, its steps expire that much later until the pool restarts.
 

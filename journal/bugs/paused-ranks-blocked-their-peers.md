@@ -8,6 +8,6 @@
 
 A forked child also kept its parent's socket, so a dead rank could look like a paused one for as long as the child lived. The child now closes it.
 
-**Test.** `tests/sharing/test_neighbours.py::test_nor_do_paused_ranks_that_owe_the_uplink_more_than_it_may_hold` and `tests/writer/test_ways_out.py::test_a_forked_child_does_not_keep_its_parent_s_uplink`. Both fail on 598ee29.
+**Test.** `tests/sharing/test_neighbours.py::test_paused_ranks_that_owe_more_than_the_uplink_may_hold_delay_no_other` and `tests/writer/test_ways_out.py::test_a_forked_child_does_not_keep_its_parent_s_uplink`. Both fail on 598ee29.
 
 **Cost.** In that state the running ranks send with a small window. An uplink of 128 suspended ranks reached 260 MB once before the change, on a loaded machine. In one run after it, that test's three cases took 120 to 203 MB.

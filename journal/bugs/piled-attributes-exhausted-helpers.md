@@ -13,10 +13,10 @@ A first limit of 16 MiB was too low. The tester of the fix replaced four attribu
 **Cost.** A window has all of its run's attributes, so it waits once their files have over 64 MiB, which is about 32 MiB of attributes at the least, and `status` says why. Its snapshots stay. No format changes.
 
 **The limits counted a file's bytes,** as another tester found. An empty text in a list takes one byte there and 32 in memory, so a new list of 500,000 in each step took one assembler after another past 2 GiB.
-They now count memory, and that load peaks at 206 MiB, or 332 MiB with lists of small numbers. The test is `WholeStepFiles.NorAreListsThatAreFarSmallerInTheirFiles`.
+They now count memory, and that load peaks at 206 MiB, or 332 MiB with lists of small numbers. The test is `WholeStepFiles.ListsThatAreFarSmallerInTheirFilesAreNotMergedWithoutLimit`.
 So windows wait, and replaced values stay, once those take 64 MiB: 1.6 million texts in lists, or about 480,000 attributes.
 
-A tester of that fix found two faults in it. Layers were still merged by the sizes of their files, so a replaced list could stay in each, and windows stopped at 25 MiB. They now merge by memory too (`WholeStepFiles.NorDoesAListThatIsReplacedBetweenLongTexts`).
+A tester of that fix found two faults in it. Layers were still merged by the sizes of their files, so a replaced list could stay in each, and windows stopped at 25 MiB. They now merge by memory too (`WholeStepFiles.AListThatIsReplacedBetweenLongTextsDoesNotPileUp`).
 
 Once a run's attributes took over 32 MiB of memory, values that were replaced in turn could still stay, and a reader loaded them all. [Long values now have files of their own](../attributes-stand-alone.md), so merges move none and readers load only those that hold.
-The limits on merging remain for short ones. The test is `WholeStepFiles.NorDoThreeLongListsThatAreReplacedInTurn`.
+The limits on merging remain for short ones. The test is `WholeStepFiles.ThreeLongListsThatAreReplacedInTurnDoNotPileUp`.

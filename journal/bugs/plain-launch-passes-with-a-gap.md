@@ -19,7 +19,7 @@ But a tester's correct job got 120 too, since a worker that was forked twice out
 
 **Test.** `test_a_plain_launch_fails_for_a_block_that_is_never_sent` is expected to fail.
 
-**A launch with no size** now takes it from `writers`, if each rank is the writer of its own number (`test_and_its_writers_stand_for_its_ranks`). Declared blocks say nothing of the number of ranks, so there the correct job is one with a further, slow rank.
+**A launch with no size** now takes it from `writers`, if each rank is the writer of its own number (`test_the_writers_of_a_launch_with_no_size_stand_for_its_ranks`). Declared blocks say nothing of the number of ranks, so there the correct job is one with a further, slow rank.
 The launcher's end is the only proof in all these cases. `tidepool run` waits for it, and `tidepool check` can follow any job.
 
 **Tried against the limit,** by a second reader, on paper. A rank could look for its peers among its launcher's children, but a peer that has yet to be started, or is on another machine, looks like one that has gone. No wrong step is published in any of these cases.

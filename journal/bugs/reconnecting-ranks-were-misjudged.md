@@ -30,7 +30,7 @@ only once for each process. Each connection now hears of its own step's, as befo
 ## Workers
 
 An independent test of the fix found the same false error for a rank that starts a worker for each output: the first worker's exit passed for the rank's. A worker now says that it is one, and no exit counts once some ranks
-write through workers and others do not. `test_nor_if_that_rank_starts_a_worker_for_each_output` holds that.
+write through workers and others do not. `test_a_rank_that_starts_a_worker_for_each_output_gets_no_error` holds that.
 
 The same test found that such a launch, if its last step lacks a block, gets only the line. The rank's own process never connects, so nothing says that no further worker will add to that step.
 `tests/writer/test_known_limits.py` has the expected failure.

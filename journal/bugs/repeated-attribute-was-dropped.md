@@ -11,4 +11,4 @@
 **Cost.** They were [stored for each writer and step](repeated-attributes-filled-the-store.md).
 
 **A regression,** which that tester found too: a step with attributes waits until the one before is published, so a constant `long_name` took the lag on a slow S3 from 0.4 to 17 s.
-The assembler now drops a step's attributes if the step before has the very same, which gives 0.6 s. The test is `test_so_are_those_of_whole_steps_that_repeat_an_attribute`.
+The assembler now drops a step's attributes if the step before has the very same, which gives 0.6 s. The test is `test_manifests_of_whole_steps_that_repeat_an_attribute_wait_for_the_first`.

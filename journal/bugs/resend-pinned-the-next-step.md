@@ -8,7 +8,7 @@
 
 **Fix.** A new step that begins behind such a resend takes its place from what the worker has posted. It no longer rests on the resend, so it does not fail if that does.
 
-**Tests.** `test_and_behind_steps_of_the_other_that_it_sends_again` and `test_a_wrong_resend_does_not_take_the_next_step_with_it`.
+**Tests.** `test_an_overtaken_connection_may_end_a_step_behind_those_that_it_resends` and `test_a_wrong_resend_does_not_take_the_next_step_with_it`.
 
 Of 80 seeded runs in which two connections took turns, with resends and large steps, 38 failed before and none after.
 

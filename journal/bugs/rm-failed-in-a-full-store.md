@@ -12,7 +12,7 @@ A step reads as deleted only if `intact` is gone, its own data is, and so is tha
 **Cost.** One more create for a new run, and one more read when a step is opened.
 
 **Damage read as deletion** in the oldest remaining step, while `intact` was gone. Now each manifest has [a mark](lost-manifest-ended-a-run.md), which `rm` removes before the step's data, and a step that has its mark is never taken for deleted.
-The test is `Damage.NorIsALostPackBesideADeletionFromAFullStore`. Steps that earlier releases published get theirs [at the upgrade](../upgrade-once.md), and their runs an `intact`.
+The test is `Damage.ALostPackBesideADeletionFromAFullStoreIsNoDeletion`. Steps that earlier releases published get theirs [at the upgrade](../upgrade-once.md), and their runs an `intact`.
 
 **Runs of earlier releases** have no such file. The first removal of any `rm` leaves what the loss of that file would, so it must be one that can be spared. It must lie in the run's folder too, since a copy of the folder lacks all else.
 The claim of generation 0 is such a file once the run has a snapshot, because pools then go by that snapshot and its claim. Its absence counts only if the store proves that it was there: the snapshot names a pool, and the next claim, if there is one, follows a `.free` mark. `rm` puts it back as it does `intact`.

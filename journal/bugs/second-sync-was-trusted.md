@@ -9,7 +9,7 @@
 **Tests.** `FolderSync.AFileWhoseSyncFailedIsWrittenAgainBeforeAnyoneVouchesForIt` and `AFolderWhoseSyncFailedIsMadeAnew`.
 
 **The note came too late** for a helper that synced between the failure and the note, or if the disk did not take the note. But a created file has two names until its writer has succeeded or has left the note.
-So a process that has seen two names looks again when it vouches, and writes the file again if it still has them. The test is `FolderSync.SoIsOneWhoseWriterHasYetToNoteTheFailure`.
+So a process that has seen two names looks again when it vouches, and writes the file again if it still has them. The test is `FolderSync.AFileIsWrittenAgainIfItsWriterHasYetToNoteTheFailedSync`.
 
 **That brought a deleted step back,** as a tester of the fix found: `rm` came while a slow helper wrote its copy. The copy is now exchanged only for the very file that was read. The test is `FolderSync.WritingAgainUndoesNoDeletionOrChange`.
 

@@ -11,7 +11,7 @@ Both were tried beside `-x`, the second with 5.0.11. Agreeing through the pool w
 
 Version 4 warns of a listed variable that is not set, and LSF is not known to set `ENVIRONMENT`. So outside an LSF job, an empty `LSB_QUEUE` is set and forwarded. PBS, LSF and Grid Engine themselves were not run.
 
-**Test.** `test_but_not_in_a_job_that_the_command_has_submitted`.
+**Test.** `test_a_job_that_the_command_has_submitted_gets_a_run_of_its_own`.
 
 **Cost.** Open MPI 4 prints a warning if the job's script has unset one of the forwarded variables.
 
@@ -36,9 +36,9 @@ No other way was found to carry a variable from `mpirun`'s environment through s
 | Our own `mpirun` or `sbatch` in `PATH` | A module or a full path passes it by |
 | A rank behind ssh learns from one on `mpirun`'s machine | It would wait for a peer |
 
-**Tests.** `test_also_by_a_script` and `test_a_submitted_job_has_its_own_run_beside_a_site_s_list`.
+**Tests.** `test_open_mpi_may_be_given_a_list_of_variables_by_a_script` and `test_a_submitted_job_has_its_own_run_beside_a_site_s_list`.
 
 ## How it ended
 
-Nothing is forwarded any more. A submitted launch has another id, and so [computes another run](../computed-runs.md), whatever it has inherited. `test_also_by_a_file_that_the_script_reads` passes.
+Nothing is forwarded any more. A submitted launch has another id, and so [computes another run](../computed-runs.md), whatever it has inherited. `test_open_mpi_may_be_given_a_list_of_variables_by_a_script_s_file` passes.
 Under `--share` or `--name` the ranks beside `mpirun` see the submission and are refused, which ends the launch. Its ranks behind ssh cannot see it, and can send to the shared run until then, as that option lets any process of the command.

@@ -14,7 +14,7 @@
 
 **Last,** if such a run's windows were archived before a later release visited it, it looked like one that never had any, and they were published from the steps that `rm` left. No file tells the two apart, so the pool no longer guesses.
 A run of 0.3.0 that has a deleted step in a window of which nothing is known gets no windows, and keeps its steps, until someone runs `tidepool upkeep --old-windows publish` or `skip`. `status` says so.
-Skipping by default lost, since expiry would then delete snapshots that were never averaged. `test_nor_are_they_if_its_note_has_gone_too` and the two tests after it.
+Skipping by default lost, since expiry would then delete snapshots that were never averaged. `test_archived_windows_are_not_published_again_if_the_note_has_gone_too` and the two tests after it.
 
 `skip` at first passed over every window that was due, also those of steps that a job had added since the upgrade, which then expired unaveraged.
 It now stops at the first manifest that names its run, which 0.3.0's do not (`test_skipping_spares_the_windows_of_steps_that_came_after_the_upgrade`).

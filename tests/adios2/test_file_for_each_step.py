@@ -54,7 +54,7 @@ def test_a_restart_at_a_deleted_file_replaces_the_later_ones(site):
     assert timeline_after_job(site, "gone", 1, [1, 2]) == [11, 12]
 
 
-def test_so_does_one_at_a_file_of_a_deleted_run(site):
+def test_a_restart_at_a_file_of_a_deleted_run_replaces_the_later_ones(site):
     timeline_after_job(site, "all-gone", 0, [0, 1, 2])
     first = tidepool.results(site.pool.store)["all-gone"].run
     timeline_after_job(site, "all-gone", 1, [3, 4])

@@ -63,7 +63,7 @@ TEST_F(BearingTest, TheWeakestLedgerCounts) {
   EXPECT_EQ(borne(), std::pair(1, 0));
 }
 
-TEST_F(BearingTest, SoDoesTheWeakestBlock) {
+TEST_F(BearingTest, TheWeakestBlockCounts) {
   start("abcde");
   reports[3] = {.gauges = {{"records_bear", 1}}};
   EXPECT_EQ(borne(), std::pair(1, 1));

@@ -188,7 +188,7 @@ def test_a_compaction_of_what_all_have_seen_restarts_nobody(cluster):
 
 
 @pytest.mark.parametrize("drain", ["before", "meanwhile"])
-def test_nor_does_a_compaction_past_all_that_they_have_seen(cluster, drain):
+def test_a_compaction_past_all_that_helpers_have_seen_restarts_nobody(cluster, drain):
     run = open_run(cluster.file, run="r")
     save(run, 0, [0, 1])
     cluster.start("n1")

@@ -123,7 +123,7 @@ def test_a_killed_pool_keeps_its_blocks(tmp_path, release, etcd):
 
 @pytest.mark.parametrize("etcd", ["kept", "empty"])
 @pytest.mark.parametrize("story", ["killed", "second"])
-def test_so_does_one_that_made_the_intact_mark_and_counted_no_generations(tmp_path, story, etcd):
+def test_a_killed_pool_with_an_intact_mark_and_no_generations_keeps_its_blocks(tmp_path, story, etcd):
     with unpacked(tmp_path, story, "577738b") as cluster:
         if etcd == "kept":
             cluster.restore_etcd(cluster.dir / "backup")

@@ -104,7 +104,7 @@ def test_one_moved_folder_needs_no_operator(cluster):  # noqa: F811
     assert log_of(cluster, "s1").count(MOVED) == 1
 
 
-def test_nor_if_a_new_helper_is_the_first_to_start(cluster):  # noqa: F811
+def test_a_moved_folder_needs_no_operator_if_a_new_helper_starts_first(cluster):  # noqa: F811
     cluster.start(*SEEDS)
     save(open_run(cluster.file, run="r"), 0, [0, 1])
     await_generations(cluster)

@@ -246,7 +246,7 @@ def test_a_second_pool_stays_out_of_a_prefix_of_etcd_that_is_in_use(cluster, mak
     assert "prefix" in made.stderr
 
 
-def test_nor_do_its_helpers_join_if_both_were_made_before_either_ran(cluster, tmp_path):
+def test_a_second_pool_on_one_prefix_stays_out_if_both_were_made_before_either_ran(cluster, tmp_path):
     with contextlib.closing(Cluster(tmp_path / "second", store=cluster.store)) as second:
         text = second.file.read_text().replace(second.etcd.url, cluster.etcd.url)
         second.file.write_text(text.replace(*(one.settings()["etcd"]["prefix"] for one in (second, cluster))))

@@ -217,7 +217,7 @@ def test_a_resend_is_not_compared_with_the_abandoned_attempts_block(cluster):
     assert_published(cluster.store, [0, 1])
 
 
-def test_nor_by_a_member_that_slept_through_the_restore(cluster):
+def test_a_member_that_slept_through_a_restore_compares_no_abandoned_block(cluster):
     cluster.drain("n1")
     run_job(cluster, 0)
     back_up(cluster)

@@ -105,7 +105,7 @@ call submit_or_print(step%put(tidepool_field("u", [2, 2]), [1, 1], {form}))""")
     assert "aimag(z)" in refusal or (published(simulation.pool, simulation.name, 0)["u"][...] == 5).all()
 
 
-def test_so_may_its_steps_and_strides_be_and_its_values_a_real_part(simulation, output_of):
+def test_a_reader_s_steps_and_strides_may_be_components_and_its_values_a_real_part(simulation, output_of):
     simulation.write([0, 1, 2], lambda step: step.put("u", np.arange(5.0)[None] + 10 * step.number))
     values = output_of("""
 type axis; integer(8) :: other = 1, step; integer :: halo = 1, stride = 3; end type

@@ -160,7 +160,7 @@ NOLEAP = {"attributes": {"calendar": "noleap"}}
     ([3, 2e5], {}, [1, 2, 3, 2e5]), ([-2e5, 3], {}, [1, 2, -2e5, 3]),
     ([3, np.nan], NOLEAP, [1, 2, 3, np.nan]), (None, NOLEAP, [1, 2, np.nan, np.nan]),
     ([3], NOLEAP, [1, 2, 3, np.nan])])
-def test_so_do_a_field_s(simulation, later, options, read):
+def test_a_field_s_times_that_xarray_cannot_decode_stay_numbers(simulation, later, options, read):
     for values in fields_of_days(simulation, later, options):
         np.testing.assert_equal(values, read)
 

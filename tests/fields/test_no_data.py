@@ -67,7 +67,7 @@ def test_statistics_and_features_leave_out_every_mark(shared_pool, write, encode
     assert list(field.mask(field[...])) == [False, True, True, False]
 
 
-def test_so_do_those_of_scalars_columns_components_and_shared_nodes(simulation):
+def test_statistics_of_scalars_columns_components_and_nodes_leave_out_no_data(simulation):
     def fill(step):
         step.put("scalar", 1e20, **marked(1e20))
         step.append("rows", {"x": np.array([1, TWIN])}, attributes={"x": {"missing_value": 1e20}})

@@ -57,7 +57,7 @@ def without_windows_or_note(tmp_path):
     return store
 
 
-def test_nor_are_they_if_its_note_has_gone_too(tmp_path):
+def test_archived_windows_are_not_published_again_if_the_note_has_gone_too(tmp_path):
     store = without_windows_or_note(tmp_path)
     for _ in range(2):
         assert "--old-windows" in run_tidepool("upkeep", store, "sea").stdout

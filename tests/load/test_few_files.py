@@ -33,7 +33,7 @@ def test_a_wide_step_makes_few_files(make_pool, tmp_path):
     assert files_per_block(pool, tmp_path / "record") <= 1 / 16
 
 
-def test_so_does_a_drain_from_a_half_built_step(make_pool, tmp_path):
+def test_a_drain_from_a_half_built_step_makes_few_files(make_pool, tmp_path):
     pool = make_pool(HELPERS)
     record = tmp_path / "record"
     options = [*LOAD, "--steps", 1, "--stragglers", 1, "--straggler-delay", 8, "--record", record]

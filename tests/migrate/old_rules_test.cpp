@@ -93,7 +93,7 @@ TEST(OldRules, ALateInstallOfARivalOutlivesNothing) {
   EXPECT_THAT(values(merged), ElementsAre(Pair(0, 1)));
 }
 
-TEST(OldRules, NorDoesAVoteInTheConfigurationThatItWasCopiedFrom) {
+TEST(OldRules, AVoteInTheConfigurationThatWasCopiedFromOutlivesNothing) {
   EXPECT_FALSE(is_outlived(on_disk("a", {3, 0}, 8, {held_by(4, vote(0, 1, kDecided))}),
                            on_disk("a", {7, 7}, 5, {held_by(4, vote(0, 1, kCast))})));
 }

@@ -92,7 +92,7 @@ TEST_F(AskingHolders, StepsThatHaveAlreadyAskedALaggardLeaveIt) {
   EXPECT_EQ(collected, 24);
 }
 
-TEST_F(AskingHolders, AlsoIfTheNewsOfItComesFromElsewhere) {
+TEST_F(AskingHolders, StepsLeaveALaggardOfWhichTheyHearFromElsewhere) {
   begin(1);
   wait(1s);
   flusher.pass_over(helpers[0].node.self.id);
@@ -124,7 +124,7 @@ TEST_F(AskingHolders, OneLargePackIsNotWrittenTwice) {
   EXPECT_EQ(written, kHelpers);
 }
 
-TEST_F(AskingHolders, NorIsABacklogIfOthersWereLatelyAsSlow) {
+TEST_F(AskingHolders, ABacklogIsNotWrittenTwiceIfOthersWereLatelyAsSlow) {
   pace.fill(kSlow);
   begin(1);
   wait(kSlow + 1s);

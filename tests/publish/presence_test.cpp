@@ -111,7 +111,7 @@ TEST_F(ConfirmingHeirs, TheHelpersThatADrainerPassedABlockToAreAskedToo) {
   lose_copies_of(slot);
 }
 
-TEST_F(ConfirmingHeirs, SoAreTheHeirsOfHeirs) {
+TEST_F(ConfirmingHeirs, TheHeirsOfHeirsAreAskedToo) {
   pool.join('g');
   const Slot slot = pool.save(0, 1);
   for (const size_t number : {0, 1}) ASSERT_TRUE(pool.drain(number));

@@ -187,7 +187,7 @@ TEST_F(WholeStepFiles, AttributesThatPileUpAreNotMergedWithoutLimit) {
   EXPECT_EQ(AttributeHistory(*store, run.id).at(kSteps).value().at("").size(), kSteps * kInAStep);
 }
 
-TEST_F(WholeStepFiles, NorAreListsThatAreFarSmallerInTheirFiles) {
+TEST_F(WholeStepFiles, ListsThatAreFarSmallerInTheirFilesAreNotMergedWithoutLimit) {
   constexpr StepIndex kSteps = 8;
   const Attribute flags{.texts = std::vector<std::string>(500'000)};
   for (StepIndex step = 0; step < kSteps; ++step)
@@ -217,7 +217,7 @@ Attribute list_starting_with(StepIndex step) {
   return list;
 }
 
-TEST_F(WholeStepFiles, NorDoesAListThatIsReplacedBetweenLongTexts) {
+TEST_F(WholeStepFiles, AListThatIsReplacedBetweenLongTextsDoesNotPileUp) {
   const std::vector<Attributes> given{{{"flags", list_starting_with(0)}},
                                       {{"a", {.text = std::string(4'000'000, 'x')}}},
                                       {{"flags", list_starting_with(2)}},
@@ -228,7 +228,7 @@ TEST_F(WholeStepFiles, NorDoesAListThatIsReplacedBetweenLongTexts) {
   EXPECT_TRUE(AttributeHistory(*store, run.id, 12 * kMaxAttributeBytes).at(given.size()));
 }
 
-TEST_F(WholeStepFiles, NorDoThreeLongListsThatAreReplacedInTurn) {
+TEST_F(WholeStepFiles, ThreeLongListsThatAreReplacedInTurnDoNotPileUp) {
   constexpr StepIndex kSteps = 10;
   for (StepIndex step = 0; step < kSteps; ++step) {
     const Attributes given{{fmt::format("flags{}", step % 3), list_starting_with(step)}};

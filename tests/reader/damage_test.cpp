@@ -144,7 +144,7 @@ TEST_F(Damage, NeitherALostPackNorALostMarkIsADeletion) {
   EXPECT_EQ(code_of(read_whole(run, 20)), Code::kCorrupt);
 }
 
-TEST_F(Damage, NorIsALostPackBesideADeletionFromAFullStore) {
+TEST_F(Damage, ALostPackBesideADeletionFromAFullStoreIsNoDeletion) {
   for (StepIndex step = 0; step < 4; ++step) ASSERT_EQ(tidy_if_published(*store, {id, step}), true);
   store->full = true;
   ASSERT_TRUE(remove_steps(run, 1));

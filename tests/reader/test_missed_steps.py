@@ -48,7 +48,7 @@ def test_an_expired_step_is_an_error_unless_it_is_to_be_skipped(shared_pool, nam
 
 
 @KINDS
-def test_so_is_one_that_was_there_when_the_reader_began(shared_pool, name, kind):
+def test_a_step_that_is_deleted_after_the_reader_began_is_an_error(shared_pool, name, kind):
     write(shared_pool, name, NUMBERS)
     following = follow(shared_pool, name, kind)
     assert next(following) == 0
@@ -90,7 +90,7 @@ def test_a_timeline_does_not_miss_superseded_steps(shared_pool, name):
     assert list(following) == [7, 8]
 
 
-def test_but_it_misses_those_of_a_run_that_has_gone_as_a_whole(shared_pool, name):
+def test_a_timeline_misses_the_steps_of_a_run_that_has_gone_as_a_whole(shared_pool, name):
     write(shared_pool, name, NUMBERS[:1])
     following = follow(shared_pool, name, "timeline")
     assert next(following) == 0

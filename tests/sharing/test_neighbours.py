@@ -78,7 +78,7 @@ os.kill(os.getpid(), signal.SIGSTOP)
 """
 
 
-def test_nor_do_paused_ranks_that_owe_the_uplink_more_than_it_may_hold(make_pool):
+def test_paused_ranks_that_owe_more_than_the_uplink_may_hold_delay_no_other(make_pool):
     """The uplink takes one block while the pool is stuck, and asks for the others after the ranks stop."""
     pool = make_pool(3)
     pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)

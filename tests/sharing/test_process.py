@@ -186,7 +186,7 @@ def test_a_rank_has_an_uplink_though_another_user_has_its_name(ranks):
         assert len(ranks.await_saved(2)) == 1 and ranks.end() == [0, 1]
 
 
-def test_also_if_that_user_takes_it_as_the_rank_s_uplink_dies(ranks):
+def test_a_rank_has_an_uplink_if_another_user_takes_its_name_as_it_dies(ranks):
     if os.geteuid() != 0:
         pytest.skip("another user's socket needs root")
     rank = ranks.start()

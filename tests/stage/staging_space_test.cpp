@@ -43,7 +43,7 @@ TEST(StagingSpace, AUsersSmallRunsGetHalfOfWhatHerLargeOnesLeave) {
   EXPECT_NEAR(filling.take_all("bo"), 0.08, 0.001);
 }
 
-TEST(StagingSpace, SoTheyDoOnADiskThatIsSmallerThanTheLimit) {
+TEST(StagingSpace, UsersLeaveRoomOnADiskThatIsSmallerThanTheLimit) {
   constexpr uint64_t kLimit = 1'000'000;
   std::map<std::string, uint64_t> held;
   StagingSpace space{kLimit, kLimit, [&] { return held; }, 1000, [](uint64_t room) { return room / 8; }};

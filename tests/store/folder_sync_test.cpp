@@ -91,7 +91,7 @@ TEST_F(FolderSync, AFileWhoseSyncFailedIsWrittenAgainBeforeAnyoneVouchesForIt) {
   EXPECT_THAT(names_in(*other, "m"), testing::ElementsAre("0", "1", "2"));
 }
 
-TEST_F(FolderSync, SoIsOneWhoseWriterHasYetToNoteTheFailure) {
+TEST_F(FolderSync, AFileIsWrittenAgainIfItsWriterHasYetToNoteTheFailedSync) {
   for (const std::string key : {"m/1", "m/2"}) {
     hook = [&, has_failed = false]() mutable {
       if (std::exchange(has_failed, true)) return true;
@@ -143,7 +143,7 @@ TEST_F(FolderSync, ACreatedFileThatThereIsNoRoomToWriteAgainIsNotConfirmed) {
   EXPECT_EQ(other->confirm("m/1"), true);
 }
 
-TEST_F(FolderSync, NorIsOneWhileItsCopyAwaitsItsOwnSync) {
+TEST_F(FolderSync, ACreatedFileIsNotConfirmedWhileItsCopyAwaitsItsOwnSync) {
   hook = [] { return false; };
   EXPECT_FALSE(writer->create("m/1", text("new")));
   const ino_t unsynced = inode_of("m/1");

@@ -44,7 +44,7 @@ def steps_of(bucket, run):
 
 
 @pytest.mark.parametrize("run, other", [("first", "again"), ("again", "first")], ids=["closed", "idle"])
-def test_so_are_those_of_a_run_that_an_earlier_release_declared(released, run, other):
+def test_an_earlier_release_s_steps_are_deleted_and_their_room_is_freed(released, run, other):
     claim = str(RunPaths(released, "jet", run).numbered("claims", 0))
     owner, holder = released.objects["jet/.owner"], released.objects[claim]
     kept, others = steps_of(released, run)[1:], steps_of(released, other)

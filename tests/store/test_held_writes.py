@@ -121,7 +121,7 @@ def test_a_pack_that_lands_after_its_run_is_deleted_is_removed(bucket, make_pool
     wait_until(lambda: not any("/steps/" in key for key in list(bucket.objects)), 10, "the pack to go")
 
 
-def test_so_is_one_that_lands_just_before_the_run_is_marked_as_deleted(bucket, make_pool):
+def test_a_pack_that_lands_just_before_its_run_is_marked_as_deleted_is_removed(bucket, make_pool):
     def land_first(key):
         if key == str(run.deleted):
             bucket.objects[str(run.step(0) / "late.pack")] = b"Its writer has found no mark."

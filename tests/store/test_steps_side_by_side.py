@@ -53,7 +53,7 @@ def test_later_manifests_are_agreed_on_but_not_created_until_the_first_is(bucket
     assert not [key for key in bucket.objects if key.endswith(".value")]
 
 
-def test_so_are_those_of_whole_steps_that_repeat_an_attribute(bucket, make_pool):
+def test_manifests_of_whole_steps_that_repeat_an_attribute_wait_for_the_first(bucket, make_pool):
     pool = make_pool(3, "--store", bucket.location)
     with tidepool.connect(pool.file) as client:
         sim = client.open("jet", run="r", writer=0, writers=1)

@@ -40,7 +40,7 @@ def test_a_pool_makes_the_loss_of_a_killed_release_s_newest_manifest_show(tmp_pa
             tidepool.results(cluster.store)["jet"][0]
 
 
-def test_so_does_the_command(released, upgrade):  # noqa: F811
+def test_the_upgrade_command_makes_the_loss_of_a_newest_manifest_show(released, upgrade):  # noqa: F811
     newest = steps_of(released, "again")[-1]
     upgrade()
     del released.objects[str(RunPaths(released, "jet", "again").manifest(1))]

@@ -71,7 +71,7 @@ TEST_F(LoneClockTest, TheTimeInBetweenCountsOnceATimeServerBearsOutBothSides) {
   EXPECT_EQ(age_of(first_date_), kYearMs + kHourMs);
 }
 
-TEST_F(LoneClockTest, ButNotIfTheClockMayHaveBeenBehindBefore) {
+TEST_F(LoneClockTest, TheTimeInBetweenDoesNotCountIfTheClockMayHaveBeenBehindBefore) {
   reboot(kYearMs);
   now_.is_synchronised = true;
   run_for(kHourMs);

@@ -108,7 +108,7 @@ def test_a_date_that_the_commands_own_clock_stamped_is_no_evidence(shared_pool, 
     assert alone.returncode and "second machine" in alone.stderr
 
 
-def test_nor_does_it_bear_out_a_jump_of_a_pools_only_clock(make_pool, on_lustre, tmp_path):
+def test_the_commands_own_date_does_not_bear_out_a_jump_of_a_pools_only_clock(make_pool, on_lustre, tmp_path):
     pool = make_pool(0)
     pool.run("up", "--helpers", 3, env=on_lustre)
     [kept] = write(pool, ["kept"], expire_after=MONTH)

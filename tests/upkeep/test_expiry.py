@@ -129,7 +129,7 @@ def test_blocks_that_can_be_salvaged_keep_their_run(shared_pool, tmp_path):
     assert list(np.load(tmp_path / "saved/step-1/u/block-0.npy")) == list(CELLS)
 
 
-def test_so_do_the_parts_of_a_step_that_was_never_ended(shared_pool, tmp_path):
+def test_the_parts_of_a_step_that_was_never_ended_keep_their_run(shared_pool, tmp_path):
     with contextlib.suppress(tidepool.InvalidBlock), tidepool.connect(shared_pool.file) as client:
         sim = client.open("unended", "0", writer=0, writers=1)
         with sim.step(0) as step:

@@ -22,7 +22,7 @@ def test_a_restart_at_the_quota_is_not_told_that_a_published_block_is_busy(make_
     assert not Noise(connect(token), 1, 256 * KIB, run="r").is_refused(0, 0, "", 0)
 
 
-def test_nor_that_a_saved_block_of_an_unpublished_step_is(make_site, connect):  # noqa: F811
+def test_a_saved_block_of_an_unpublished_step_is_not_busy_at_the_quota(make_site, connect):  # noqa: F811
     site = make_site(3)
     site.run("quota", "ann", "--store", "2MB")
     token = site.token("ann")
@@ -38,7 +38,7 @@ def test_nor_that_a_saved_block_of_an_unpublished_step_is(make_site, connect):  
         restart.sim.send(1, "f", 0, (0,), other)
 
 
-def test_nor_that_a_block_of_a_finished_run_is(make_pool, connect):
+def test_a_block_of_a_finished_run_is_not_busy_at_the_quota(make_pool, connect):
     pool = make_pool(3)
     fields = {"u": tidepool.Field((1,), "int8", 1)}
     block = 0, "u", 0, (0,), np.ones(1, "int8")
@@ -52,7 +52,7 @@ def test_nor_that_a_block_of_a_finished_run_is(make_pool, connect):
 
 
 @open_bug("a silent pool says nothing of it")
-def test_nor_that_a_block_is_which_a_rival_has_saved_since(make_pool, connect):
+def test_a_block_that_a_rival_has_saved_since_is_not_busy_at_the_quota(make_pool, connect):
     pool = make_pool(3)
     fields = {"u": tidepool.Field((2,), "int8", 2)}
     one, rival = (connect(pool.file).open("jet", fields=fields) for _ in (0, 1))

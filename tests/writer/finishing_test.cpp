@@ -44,7 +44,7 @@ TEST_F(Finishing, WaitsForNoPeer) {
   EXPECT_TRUE(watch.settled());
 }
 
-TEST_F(Finishing, NorForALostBlockToBeSentAgain) {
+TEST_F(Finishing, DoesNotWaitForALostBlockToBeSentAgain) {
   RunProgress lost = complete;
   lost.problem_rests = true;
   answer_for(1min, lost);

@@ -70,13 +70,13 @@ def test_a_launch_fails_unless_every_machine_has_the_run_s_name(shared_pool, tmp
     assert tidepool.results(shared_pool.store).run(name, "again").steps() == [0]
 
 
-def test_also_if_its_line_only_mentions_the_variable(shared_pool, tmp_path):
+def test_a_launch_fails_if_its_line_only_mentions_the_run_s_variable(shared_pool, tmp_path):
     text = "start(2); put([0], rank)  # In TIDEPOOL_RUN"
     refused = launch(through_ssh(tmp_path), 2, shared_pool, "mentioned", text, TIDEPOOL_RUN="ours")
     assert refused.returncode != 0 and "mpirun -x TIDEPOOL_RUN" in refused.stderr
 
 
-def test_or_passes_it_to_only_one_of_its_programs(shared_pool, tmp_path):
+def test_a_launch_fails_if_only_one_of_its_programs_gets_the_run_s_name(shared_pool, tmp_path):
     def launch_both(*for_second):
         program = ["-n", 1, *command(shared_pool, "coupled", "start(2); put([0], rank)")]
         return run_program(*through_ssh(tmp_path)[:-2], "--host", "localhost", "-x", "TIDEPOOL_RUN", *program,
@@ -171,7 +171,7 @@ def test_ranks_that_all_exec_their_simulation_share_its_run(shared_pool):
     assert published(shared_pool, "all exec", 0)
 
 
-def test_also_if_the_stacks_of_only_some_then_move(shared_pool):
+def test_ranks_that_exec_share_a_run_if_the_stacks_of_only_some_move(shared_pool):
     text = """
 if os.environ["PHASE"] == "1":
     os.execve(sys.executable, sys.orig_argv, os.environ | {"PHASE": "2" * (1 + 99 * rank)})
@@ -225,7 +225,7 @@ def test_a_seat_is_not_free_once_its_program_has_ended_well(shared_pool):
     assert_quiet(run(shared_pool, "in turn", "start(2); put([0], 1)", **under_srun(1, 2)))
 
 
-def test_nor_for_the_program_that_its_process_runs_next(shared_pool):
+def test_a_seat_is_not_free_for_the_program_that_its_process_runs_next(shared_pool):
     second = command(shared_pool, "exec", "start(2); put([0], 1, value=2)")
     text = f"start(2); put([0], 0); sim.flush(); os.execv(sys.executable, {second!r})"
     assert_asks_for_a_name(run(shared_pool, "exec", text, **under_srun(0, 2)), "another program has opened")
@@ -287,7 +287,7 @@ def test_a_launch_that_does_not_give_its_size_has_a_run_too(shared_pool):
     assert tidepool.results(shared_pool.store)["no size"].steps() == [0]
 
 
-def test_and_its_writers_stand_for_its_ranks(shared_pool):
+def test_the_writers_of_a_launch_with_no_size_stand_for_its_ranks(shared_pool):
     text = """
 rank = int(os.environ["PMI_ID"])
 sim = tidepool.connect(sys.argv[1]).open(sys.argv[2], writer=rank, writers=2)

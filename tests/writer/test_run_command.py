@@ -73,7 +73,7 @@ def test_plain_processes_that_are_started_together_share_its_run(shared_pool):
     assert steps(shared_pool, "together") == [[0]]
 
 
-def test_so_do_a_plain_program_s_workers_in_turn(shared_pool):
+def test_a_plain_program_s_workers_share_the_job_s_run_in_turn(shared_pool):
     assert_quiet(run(shared_pool, "in turn", IN_WORKERS.replace("start(2)", "start()"), judged(), RANK=0))
     assert steps(shared_pool, "in turn") == [[0, 1]]
 
@@ -114,7 +114,7 @@ def test_a_rank_s_third_attempt_completes_no_step_of_its_peer_s_second(shared_po
     assert ended.returncode != 0 and not any(steps(shared_pool, name))
 
 
-def test_but_they_may_run_tools_that_load_the_library(shared_pool, tmp_path):
+def test_ranks_may_run_tools_that_load_the_library(shared_pool, tmp_path):
     """One fails in every rank, as a look for a checkpoint may, and another runs in only one."""
     fails, passes, solver = (shlex.join(command(shared_pool, "tools", text))
                              for text in ("sys.exit(1)", "", "start(2); put([0], rank)"))
@@ -130,7 +130,7 @@ def test_a_shell_that_becomes_the_second_attempt_mixes_no_step(shared_pool):
     assert steps(shared_pool, "become") == [[]]
 
 
-def test_but_a_shell_may_become_a_slow_peer(shared_pool):
+def test_a_shell_may_become_a_slow_peer(shared_pool):
     first, second = (plain_rank(shared_pool, "peer", rank, "time.sleep(2 * rank); start(2); put([0], rank)")
                      for rank in (0, 1))
     assert_quiet(job(*judged(), "sh", "-c", f"{first} & exec {second}"))
@@ -181,7 +181,7 @@ def test_open_mpi_passes_the_name_to_other_machines(shared_pool, tmp_path):
     assert steps(shared_pool, "ssh") == [[0]]
 
 
-def test_and_a_name_that_the_user_has_chosen(shared_pool, tmp_path):
+def test_open_mpi_passes_a_name_that_the_user_has_chosen(shared_pool, tmp_path):
     name = 'case 1; $(exit) "@'
     assert_quiet(launch(judged(through_ssh(tmp_path), "--name", name), 2, shared_pool, "case",
                         "start(2); put([0], rank)"))
@@ -205,7 +205,7 @@ def test_a_bad_name_is_refused_before_the_job_starts(tmp_path, name):
     ("pbs", {}, ["ENVIRONMENT=BATCH", "PBS_JOBID=2"]),
     ("lsf", {"LSB_JOBID": 1}, ["LSB_JOBID=2"]),
     ("lsf-login", {}, ["LSB_JOBID=2", "LSB_QUEUE=normal"])])
-def test_but_not_in_a_job_that_the_command_has_submitted(shared_pool, tmp_path, name, before, after):
+def test_a_job_that_the_command_has_submitted_gets_a_run_of_its_own(shared_pool, tmp_path, name, before, after):
     launcher = judged(["env", *after, *through_ssh(tmp_path)])
     assert launch(launcher, 2, shared_pool, name, "start(2); put([0], rank)", **before).returncode == 0
     [its_run] = tidepool.results(shared_pool.store).runs(name)
@@ -254,7 +254,7 @@ def test_a_job_whose_ranks_all_pass_fails_if_a_step_cannot_be_published(shared_p
     assert_told(ended, f"^tidepool run: .*{cause}.*\n$")
 
 
-def test_so_does_a_launch_that_does_not_give_its_size(shared_pool):
+def test_a_launch_with_no_size_fails_if_a_step_cannot_be_published(shared_pool):
     text = "start(3); put([0], int(os.environ['PMI_ID']))"
     assert_told(launch(judged([*MPICH, "-pmi-port"]), 2, shared_pool, "sizeless", text, RANK=0), "block 2")
 
@@ -430,16 +430,16 @@ def heard_again(then, *arguments):
 
 @pytest.mark.parametrize("then", [lambda _, children: children, lambda group, _: [-group]],
                          ids=["each", "group"])
-def test_so_does_one_that_is_sent_to_the_command_first(then):
+def test_a_signal_that_is_sent_to_the_command_first_reaches_the_job_once(then):
     assert heard_again(then) == ""
 
 
-def test_and_one_for_each_process_if_the_job_has_left_the_group():
+def test_a_signal_to_each_process_reaches_a_job_outside_the_group_once():
     assert heard_again(lambda _, children: children, "leaves") == ""
 
 
 @pytest.mark.parametrize("way", ["leaves", "detaches"])
-def test_and_one_for_each_process_of_the_command_s_session(way):
+def test_a_signal_to_each_process_of_the_session_reaches_the_job_once(way):
     assert heard_again(lambda ours, children: [pid for pid in children if os.getsid(pid) == ours], way) == ""
 
 
@@ -465,7 +465,7 @@ def test_a_search_for_the_job_s_words_does_not_find_the_command_too():
 
 
 @open_bug("nothing shows that the job has had it")
-def test_so_does_one_for_only_the_command_and_the_job():
+def test_a_signal_to_only_the_command_and_the_job_reaches_the_job_once():
     with listening() as (running, (solver, *_)):
         running.send_signal(signal.SIGSTOP)  # A second signal would merge with one that is pending.
         os.waitpid(running.pid, os.WUNTRACED)
@@ -507,13 +507,13 @@ def test_open_mpi_may_be_given_a_list_of_variables(tmp_path):
 
 
 @pytest.mark.parametrize("option", ["--mca mca_base_env_list A=1", '--tune "$0.tune"'])
-def test_also_by_a_script(tmp_path, option):
+def test_open_mpi_may_be_given_a_list_of_variables_by_a_script(tmp_path, option):
     (tmp_path / "job.tune").write_text("-x A=1\n")
     (tmp_path / "job").write_text(f"{shlex.join(OPEN_MPI)} {option} -n 1 printenv A")
     assert job(*judged(), "sh", tmp_path / "job").stdout == "1\n"
 
 
-def test_also_by_a_file_that_the_script_reads(tmp_path):
+def test_open_mpi_may_be_given_a_list_of_variables_by_a_script_s_file(tmp_path):
     (tmp_path / "job.site").write_text("export OMPI_MCA_mca_base_env_list=A=1")
     (tmp_path / "job").write_text(f'. "$0.site"; {shlex.join(OPEN_MPI)} -n 1 printenv A')
     assert job(*judged(), "sh", tmp_path / "job").stdout == "1\n"

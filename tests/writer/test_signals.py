@@ -124,7 +124,7 @@ def test_a_process_whose_main_thread_has_ended_ends_with_its_last_thread(shared_
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to hide /proc")
-def test_so_does_it_without_proc(shared_pool):
+def test_a_process_ends_with_its_last_thread_without_proc(shared_pool):
     run_program("unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /proc && exec "$@"', "sh",
                 RANK, shared_pool.file, "blind", "pthread_exit", timeout=30,
                 env={**environment(), "LD_LIBRARY_PATH": str(BUILD / "lib"), "TIDEPOOL_RUN": "r"})

@@ -100,7 +100,7 @@ def test_before_23_02_a_launch_on_several_nodes_needs_tidepool_run(site, launche
     assert site.values(name) == APART
 
 
-def test_but_not_one_on_a_single_node(site):
+def test_before_23_02_a_launch_on_one_node_needs_no_tidepool_run(site):
     site.script("job", twice("env OLD_SLURM=1 srun -N1 -n4 ./task", "old-single"))
     site.submit("sbatch -N1 -n4 job")
     assert site.values("old-single") == APART

@@ -178,7 +178,7 @@ def test_a_connection_that_another_has_overtaken_may_end_a_new_step(shared_pool,
 
 
 @pytest.mark.parametrize("lead", [1, 5, 20])
-def test_so_may_it_submit_a_row_of_them(shared_pool, connection, lead):
+def test_an_overtaken_connection_may_submit_a_row_of_new_steps(shared_pool, connection, lead):
     late = connection.open(f"row-{lead}", writer=0, writers=1)
     with tidepool.connect(shared_pool.file) as other:
         sim = other.open(late.name, writer=0, writers=1)
@@ -216,7 +216,7 @@ large = {SEVERAL_PARTS}
 """
 
 
-def test_also_in_turns_with_a_forked_worker(shared_pool):
+def test_a_connection_may_end_steps_of_several_parts_in_turns_with_a_fork(shared_pool):
     assert_quiet(run(shared_pool, "turns", TAKING_TURNS + """
 sim = opened()
 for number in 0, 3:
@@ -229,7 +229,7 @@ sim.finish(5)"""))
 
 
 @pytest.mark.parametrize("resent, small", [([3], []), ([2], []), ([1, 3], [4])])
-def test_and_behind_steps_of_the_other_that_it_sends_again(shared_pool, connection, resent, small):
+def test_an_overtaken_connection_may_end_a_step_behind_those_that_it_resends(shared_pool, connection, resent, small):
     name = f"resent-{resent[0]}"
     early, values = connection.open(name, writer=0, writers=1), noise(SEVERAL_PARTS)
     write(early, 0, 0 * ONES)
@@ -281,7 +281,7 @@ def test_an_overtaken_connection_may_send_a_step_twice(shared_pool, connection):
     early.flush()
 
 
-def test_also_if_another_program_has_overtaken_it(shared_pool, connection):
+def test_a_connection_that_another_program_has_overtaken_may_send_a_step_twice(shared_pool, connection):
     early = connection.open("programs", "r", writer=0, writers=1)
     assert_quiet(run(shared_pool, "programs", TAKING_TURNS + "write(sim := opened(), 10); sim.flush()"))
     write(early, 20, noise(SEVERAL_PARTS))

@@ -79,7 +79,7 @@ threading.Thread(target=slow).start()
 put({ahead}); sim.flush()""")
 
 
-def test_so_does_one_that_closes_before_the_other_has_connected(shared_pool):
+def test_a_thread_that_closes_before_the_other_has_connected_waits_for_it(shared_pool):
     rank = run(shared_pool, "closing", f"""
 import threading
 from concurrent.futures import ThreadPoolExecutor

@@ -27,7 +27,7 @@ os._exit(0)""", **under_srun(1, 2))
 
 @pytest.mark.parametrize("language, program", [("c", "careless_rank"), ("cpp", "careless_rank"),
                                                ("fortran", "careless_fortran_rank")])
-def test_so_do_those_of_compiled_programs(shared_pool, language, program):
+def test_calls_of_compiled_programs_end_at_the_limit_and_name_the_block(shared_pool, language, program):
     rank = run_program(BUILD / "bin" / program, shared_pool.file, language, FAR, 4, language, 4,
                        env=environment(TIDEPOOL_RUN="r"), check=False)
     assert rank.returncode != 0 and f"step 0 of {language}/r has no blocks" in rank.stderr, rank.stderr

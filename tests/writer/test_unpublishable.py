@@ -83,7 +83,7 @@ def test_what_a_rank_said_as_it_left_outlasts_a_handover(make_pool, move_ledgers
     wait_until(RunPaths(pool.store, "ends").finished.exists, what="the run to be finished")
 
 
-def test_and_so_does_a_long_roster_through_two_crashes(make_pool):
+def test_a_long_roster_outlasts_two_crashes(make_pool):
     pool = make_pool(3)
     ranks = 12
     for rank in range(ranks - 1):
@@ -203,7 +203,7 @@ def test_a_correct_job_gets_no_error_and_no_rank_waits(shared_pool, case, how):
 
 
 @pytest.mark.parametrize("case", CORRECT)
-def test_nor_does_one_whose_slow_rank_has_not_even_started(shared_pool, case):
+def test_a_job_whose_slow_rank_has_not_even_started_gets_no_error(shared_pool, case):
     start, slow, quick, count = CORRECT[case]
     for text in quick, slow:
         rank = run(shared_pool, f"late {case}", f"{start}; {text}; pool.close()", RANK=0, TIDEPOOL_RUN="r")
@@ -212,7 +212,7 @@ def test_nor_does_one_whose_slow_rank_has_not_even_started(shared_pool, case):
 
 
 @pytest.mark.parametrize("case", ["fields", "turns", "ranges"])
-def test_nor_does_a_launch_that_shares_its_run_with_another_program(shared_pool, case):
+def test_a_launch_that_shares_its_run_with_another_program_gets_no_error(shared_pool, case):
     start, slow, quick, count = CORRECT[case]
     name = f"coupled {case}"
     with slow_rank(shared_pool, name, f"{start}; pause(); {slow}", RANK=0, TIDEPOOL_RUN="r"):
@@ -220,14 +220,14 @@ def test_nor_does_a_launch_that_shares_its_run_with_another_program(shared_pool,
     assert published(shared_pool, name, count - 1)
 
 
-def test_nor_does_a_launch_that_leaves_a_field_to_a_later_one(shared_pool):
+def test_a_launch_that_leaves_a_field_to_a_later_one_gets_no_error(shared_pool):
     for field in "uv":
         text = f"start(2, 'uv', run='r'); put([0, 1], rank, '{field}')"
         assert launch(MPICH, 2, shared_pool, "two launches", text).returncode == 0
     assert published(shared_pool, "two launches", 1)
 
 
-def test_nor_do_ranks_that_take_turns_beside_a_static_field(shared_pool):
+def test_ranks_that_take_turns_beside_a_static_field_get_no_error(shared_pool):
     text = """
 fields = {name: tidepool.Field((4,), "float32", 1, lossless=True, static=name == "grid")
           for name in ("u", "grid")}
@@ -239,14 +239,14 @@ put(range(rank, 6, 2))"""
     assert published(shared_pool, "grid", 5)
 
 
-def test_nor_do_they_in_a_named_run(shared_pool):
+def test_ranks_that_take_turns_in_a_named_run_get_no_error(shared_pool):
     for rank, step in (0, 0), (1, 0), (1, 1), (1, 2), (0, 1), (0, 2):
         text = f"start(2, run='r'); put([{step}], rank)"
         assert run(shared_pool, "named programs", text, **under_srun(rank, 2)).returncode == 0
     assert published(shared_pool, "named programs", 2)
 
 
-def test_nor_do_ranks_that_connect_for_each_output(shared_pool):
+def test_ranks_that_connect_for_each_output_get_no_error(shared_pool):
     text = """
 for step in 0, 1, 2:
     start(2); put([step], rank); pool.close()
@@ -256,14 +256,14 @@ for step in 0, 1, 2:
     assert steps(shared_pool, "each output") == [0, 1, 2]
 
 
-def test_nor_does_a_launch_in_which_only_one_rank_does(shared_pool):
+def test_a_launch_in_which_one_rank_connects_for_each_output_gets_no_error(shared_pool):
     text = "for step in 0, 1, 2:\n    start(2); put([step], 0); pool.close(); step or pause()"
     with slow_rank(shared_pool, "one returns", text, **under_srun(0, 2)):
         assert_passes(run(shared_pool, "one returns", "start(2); put([0, 1, 2], 1)", **under_srun(1, 2)))
     assert steps(shared_pool, "one returns") == [0, 1, 2]
 
 
-def test_nor_if_that_rank_starts_a_worker_for_each_output(shared_pool):
+def test_a_rank_that_starts_a_worker_for_each_output_gets_no_error(shared_pool):
     text = """
 import multiprocessing
 def write(step):
@@ -278,7 +278,7 @@ for step in 0, 1:
     assert steps(shared_pool, "one forks") == [0, 1]
 
 
-def test_nor_do_ranks_whose_workers_send_their_steps_out_of_order(shared_pool):
+def test_ranks_whose_workers_send_their_steps_out_of_order_get_no_error(shared_pool):
     """The worker with step 1 connects only when all the others have closed."""
     assert_passes(launch(MPICH, 2, shared_pool, "workers", """
 import multiprocessing

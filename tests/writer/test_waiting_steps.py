@@ -92,7 +92,7 @@ def test_finish_waits_for_a_slow_close(make_pool, connect, monkeypatch, seconds)
         assert any(key.endswith("/closed") for key in list(bucket.objects))
 
 
-def test_and_for_publishing_that_stands_still(make_pool, connect, monkeypatch):
+def test_finish_waits_for_publishing_that_stands_still(make_pool, connect, monkeypatch):
     with serve_bucket(monkeypatch) as bucket:
         sim = connect(make_pool(3, "--store", bucket.location).file).open("jet", writer=0, writers=1)
         until = time.monotonic() + 14

@@ -46,7 +46,7 @@ def test_a_process_s_last_block_is_missed(shared_pool, way):
 
 
 @pytest.mark.parametrize("way", [way for way in WAYS if way != "worker"])  # That is in open_bugs.
-def test_and_so_is_that_of_a_rank_that_has_gone(shared_pool, way):
+def test_the_last_block_of_a_rank_that_has_gone_is_missed(shared_pool, way):
     text = program(way, "put(range(2 - rank), rank)")
     assert_passes(run(shared_pool, f"launch {way}", text, **under_srun(1, 2)))
     rank = run(shared_pool, f"launch {way}", text, **under_srun(0, 2))
