@@ -1,4 +1,4 @@
-"""A helper that has a lease but cannot do its work loses its turn: as a holder, an assembler or the dean."""
+"""A helper that has a lease but cannot do its work loses its turn: as a holder, an assembler or the scheduler."""
 
 import errno
 import itertools

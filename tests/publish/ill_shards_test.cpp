@@ -67,21 +67,21 @@ struct Pool {
     return {{write_pack(number, request.step.step, (number + request.unfit.size()) % store.all.size())}};
   }
 
-  Task<> run(StepIndex step, ProcessionRef procession) {
+  Task<> run(StepIndex step, PipelineRef pipeline) {
     std::vector<Vote> votes;
     for (Slot slot = 0; slot < declaration.slot_count(); ++slot) {
       const Holders packer{holders[slot % kHolders].node.self.incarnation};
       votes.push_back({step, slot, kDecided, record(step, slot).header.digest, packer});
     }
     StageTimes times(process, process.now());
-    Result<Publication> outcome = co_await assembler.publish(entry, step, votes, procession, times);
+    Result<Publication> outcome = co_await assembler.publish(entry, step, votes, pipeline, times);
     outcomes.insert_or_assign(step, std::move(outcome));
   }
-  // As its run's oldest, unless it is given a procession.
-  void begin(StepIndex step, const ProcessionRef& procession = nullptr) {
+  // As its run's oldest, unless it is given a pipeline.
+  void begin(StepIndex step, const PipelineRef& pipeline = nullptr) {
     outcomes.erase(step);
-    if (!procession && step > 0) std::ignore = mark_manifest(world.files, declaration.id, step - 1);
-    scope.spawn(run(step, procession ? procession : std::make_shared<Procession>(process, step)));
+    if (!pipeline && step > 0) std::ignore = mark_manifest(world.files, declaration.id, step - 1);
+    scope.spawn(run(step, pipeline ? pipeline : std::make_shared<PublishPipeline>(process, step)));
   }
   bool publishes(StepIndex step, Duration within) {
     begin(step);
@@ -188,12 +188,12 @@ TEST(IllShards, ManyStepsThatWaitForASilentShardLeaveThreadsToOthers) {
 
 TEST(IllShards, AShardThatDiesWhileAStepWaitsForItsTurnIsNotNamed) {
   Pool pool;
-  const auto procession = std::make_shared<Procession>(pool.process, 0);
-  pool.begin(1, procession);
+  const auto pipeline = std::make_shared<PublishPipeline>(pool.process, 0);
+  pool.begin(1, pipeline);
   pool.wait(5s);
   pool.store.all[kIll].is_silent = true;
-  procession->pass(Procession::Gate::kDated, 0);
-  procession->pass(Procession::Gate::kVisible, 0);
+  pipeline->pass(PublishPipeline::Gate::kDated, 0);
+  pipeline->pass(PublishPipeline::Gate::kVisible, 0);
   pool.wait(5s);
   EXPECT_EQ(pool.error_of(1), "shard 2 does not answer");
   ASSERT_TRUE(pool.publishes(1, 1s));

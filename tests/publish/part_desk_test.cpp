@@ -30,7 +30,7 @@ class FindingAPart : public ::testing::Test {
 
   HolderPool pool{"ab"};
   Node& node = pool.holders[0].node;
-  Presence presence{node, pool.holders[0].depot.bequests()};
+  Presence presence{node, pool.holders[0].depot.forwarding_notes()};
   PartDesk desk{node, presence,
                 [](const RunId& /*run*/, const Principal& /*principal*/) { return RunRef(); }};
   RunWriter writer{pool.world.files,

@@ -27,7 +27,7 @@ class Confirming : public ::testing::Test {
 
   HolderPool pool{"abcdef"};
   Node& asker = pool.holders[3].node;
-  Presence presence{asker, pool.holders[3].depot.bequests()};
+  Presence presence{asker, pool.holders[3].depot.forwarding_notes()};
   Duration vote_took = 0ms;
 };
 

@@ -73,7 +73,7 @@ TEST(Launcher, AWorkerOfAnyPythonIsPartOfItsProgram) {
     return choose_run(nullptr, with(kStep, 1, {self, process("solver", kStep, 5), kStepDaemon}));
   };
   Seat own = choose_run(nullptr, with(kStep, 2, {process("solver", kStep, 5), kStepDaemon}))->seat.value();
-  own.forerunners.reset();  // Only the program itself knows them.
+  own.earlier_programs.reset();  // Only the program itself knows them.
   for (const char* text : {"from multiprocessing.spawn import spawn_main; spawn_main(pipe_handle=5)",
                            "from multiprocessing.forkserver import main; main(3, 4, [])",
                            "import sys; from multiprocessing.forkserver import main; main(3, 4, [])"}) {

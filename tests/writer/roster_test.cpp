@@ -88,7 +88,7 @@ TEST(Roster, OneThatWorkersHaveFilledStillKeepsProgramsApart) {
 TEST(Roster, ASeatsSecondProgramDoesNotShutOutTheSlowerRanksOfTheFirst) {
   std::vector<Visit> visits{kFirst, arrival(4, 0, 11), kSecond};
   for (Visit& visit : visits) {
-    if (visit.seat) visit.seat->forerunners = visit.writer == 4 ? 1 : 0;
+    if (visit.seat) visit.seat->earlier_programs = visit.writer == 4 ? 1 : 0;
   }
   EXPECT_THAT(roster_of(visits).roll(visits).contested, testing::ElementsAre(0));
 }

@@ -12,9 +12,9 @@ struct Seat {
   uint64_t holder = 0;   // The same in all the processes of one program.
   bool is_done = false;  // That program will send no more.
   // The programs that its process has run before it. Ranks that differ in this run different simulations.
-  std::optional<uint32_t> forerunners;
+  std::optional<uint32_t> earlier_programs;
   bool operator==(const Seat&) const = default;
-  MSGPACK_DEFINE(number, count, holder, is_done, forerunners)
+  MSGPACK_DEFINE(number, count, holder, is_done, earlier_programs)
 };
 
 // Something wrong with a step that was published all the same.

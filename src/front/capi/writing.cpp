@@ -15,7 +15,7 @@ namespace {
   prepare_exit_guard();
   (void)process_token();
   (void)random_key();
-  if (Surroundings().may_be_a_rank()) bequeath_lineage();
+  if (Surroundings().may_be_a_rank()) pass_on_lineage();
   if (inherited_job({})) note_start();
   watch_main_thread();
 }

@@ -14,9 +14,9 @@ constexpr size_t kPreparesAtOnce = 4;  // Batches of one run.
 }  // namespace
 
 CommitDesk::CommitDesk(Node& node, Proposer& proposer, const Signer& signer, RunWaker& runs,
-                       TrafficLog& traffic, const Bequests& bequests)
+                       TrafficLog& traffic, const ForwardingNotes& forwarding_notes)
     : node_(node),
-      presence_(node, bequests),
+      presence_(node, forwarding_notes),
       proposer_(proposer),
       signer_(signer),
       runs_(runs),

@@ -14,7 +14,7 @@ namespace tp {
 class CommitDesk {
  public:
   CommitDesk(Node& node, Proposer& proposer, const Signer& signer, RunWaker& runs, TrafficLog& traffic,
-             const Bequests& bequests);
+             const ForwardingNotes& forwarding_notes);
 
  private:
   struct Gate : Semaphore {

@@ -5,8 +5,8 @@
 namespace tp {
 namespace {
 
-constexpr Duration kLongestBequest = 1s;  // Of a drainer.
-constexpr Duration kBequestPause = 250ms;
+constexpr Duration kLongestForwardingNote = 1s;  // Of a drainer.
+constexpr Duration kForwardingNotePause = 250ms;
 
 }  // namespace
 
@@ -70,7 +70,7 @@ std::vector<Identity> Elders::heirs() const {
   return elders;
 }
 
-void Elders::drain() { drainer_leaves_at_ = node_.loop.now() + kLongestBequest; }
+void Elders::drain() { drainer_leaves_at_ = node_.loop.now() + kLongestForwardingNote; }
 
 bool Elders::is_free() const { return node_.loop.now() >= drainer_leaves_at_ || heirs().empty(); }
 
@@ -87,7 +87,7 @@ Task<> Elders::watch() {
     }
     const std::vector<Identity> lacking = heirs();
     for (const Identity& heir : lacking) {
-      if (asked_.insert(heir.incarnation).second) scope_.spawn(bequeath(heir));
+      if (asked_.insert(heir.incarnation).second) scope_.spawn(hand_on_news(heir));
     }
     // One that ceases to be an elder misses news, and may become one again.
     std::erase_if(informed_, is_no_elder);
@@ -95,12 +95,13 @@ Task<> Elders::watch() {
   }
 }
 
-Task<> Elders::bequeath(Identity heir) {
+Task<> Elders::hand_on_news(Identity heir) {
   const Inbox<Answer<NoReply>> answers(node_.loop);
   node_.ask(heir.address, Inherit{node_.self.address}, kFetchPatience, answers);
   const Answer<NoReply> answer = co_await answers;
   if (answer.result) informed_.insert(heir.incarnation);
-  co_await sleep(node_.loop, kBequestPause);  // Two whose views differ may each take the other for an heir.
+  co_await sleep(node_.loop,
+                 kForwardingNotePause);  // Two whose views differ may each take the other for an heir.
   asked_.erase(heir.incarnation);
   changed_.ring();
 }

@@ -96,7 +96,7 @@ class Elders {
   [[nodiscard]] bool is_elder() const { return elders().contains(node_.self.incarnation); }
   [[nodiscard]] std::vector<Identity> heirs() const;  // The elders that may lack this helper's news.
   Task<> watch();
-  Task<> bequeath(Identity heir);
+  Task<> hand_on_news(Identity heir);
   Task<> inherit(Address from, Caller caller);
 
   Node& node_;

@@ -41,7 +41,7 @@ class Helper::Parts {
         opener_(node_, members_, keeper_, looks_, users()),
         signer_(config.signing_key),
         intake_(node_, depot_, copier_, users(), signer_, opener_, traffic_),
-        commit_desk_(node_, proposer_, signer_, opener_, traffic_, depot_.bequests()),
+        commit_desk_(node_, proposer_, signer_, opener_, traffic_, depot_.forwarding_notes()),
         front_desk_(node_, opener_),
         operator_desk_(node_, members_, keeper_, env.store),
         service_check_(node_, env.kv),

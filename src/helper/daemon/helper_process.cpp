@@ -36,7 +36,7 @@
 #include "helper/setup/helper_folder.hpp"
 #include "helper/setup/services.hpp"
 #include "helper/upgrade/upgrade_chore.hpp"
-#include "helper/upkeep/dean.hpp"
+#include "helper/upkeep/scheduler.hpp"
 #include "helper/upkeep/visitor.hpp"
 
 namespace tp {
@@ -202,10 +202,10 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, LateStore& store, co
                               });
   OwnerDesk owner_desk(helper.node());
   AppendDesk append_desk(helper.node());
-  upkeep::Dean dean(helper.node());
+  upkeep::Scheduler scheduler(helper.node());
   upkeep::Visitor visitor(helper.node(), helper.users(), helper.analyst());
-  helper.on_upkeep_due(std::bind_front(&upkeep::Dean::note_published, &dean));
-  helper.report_upkeep_waits(std::bind_front(&upkeep::Dean::waits, &dean));
+  helper.on_upkeep_due(std::bind_front(&upkeep::Scheduler::note_published, &scheduler));
+  helper.report_upkeep_waits(std::bind_front(&upkeep::Scheduler::waits, &scheduler));
   Scope retrial;
   retrial.spawn(retry_refused_steps(helper.node()));
   bool leaving = false;

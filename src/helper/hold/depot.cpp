@@ -39,7 +39,7 @@ Depot::Depot(Node& node, Journal& journal, UserMeter& users, uint64_t disk_bytes
     spares_.start();
     reinforcer_.start();
   };
-  holdings_.on_left = stripes_.on_left = std::bind_front(&Bequests::note_left, &bequests_);
+  holdings_.on_left = stripes_.on_left = std::bind_front(&ForwardingNotes::note_left, &forwarding_notes_);
   stripes_.on_doubt = [this] { repair_.wake(); };
   passing_on_.on_order = resends_.on_turn_ended = [this] { repair_.wake(); };
   watchlist_.on_change = [this] {
@@ -116,7 +116,7 @@ std::function<void(Result<>)> Depot::admit(uint64_t bytes, Room room, std::funct
   }
   return [this, refusal, bytes, room, done = std::move(done)](const Result<>& synced) {
     if (!synced && room == Room::kInLane) write_back_.room().make_way_for(bytes);
-    bequests_.note_receipt();
+    forwarding_notes_.note_receipt();
     done(node_.draining() ? refusal("is draining") : synced);
   };
 }
@@ -297,7 +297,7 @@ void Depot::on_given_up(const GivenUp& notice, const Caller& /*caller*/) {
 void Depot::on_are_you_there(const AreYouThere& question, const Caller& caller) {
   caller.expedite_next();
   if (can_vouch(question.to, caller))
-    caller.reply(AreYouThere::Reply{stripes_.has_had_any(), bequests_.own()});
+    caller.reply(AreYouThere::Reply{stripes_.has_had_any(), forwarding_notes_.own()});
 }
 
 void Depot::on_can_you_give(const CanYouGive& question, const Caller& caller) {
@@ -343,7 +343,7 @@ void Depot::drain() {
   passing_on_.start();
   const auto is_empty = [this] { return holdings_.batches().empty() && stripes_.by_step().empty(); };
   late_files_.drain(is_empty);
-  bequests_.drain([this, is_empty] { return holdings_.recovered() && is_empty(); });
+  forwarding_notes_.drain([this, is_empty] { return holdings_.recovered() && is_empty(); });
   repair_.wake();
 }
 
@@ -352,7 +352,7 @@ const char* Depot::drain_obstacle() const {
   if (!holdings_.batches().empty()) return "neither the store nor other helpers have taken its records";
   if (!stripes_.by_step().empty()) return "it holds parity for records that are not yet safe without it";
   if (late_files_.keeps_a_drainer()) return "it is writing to the store";
-  if (bequests_.keeps_a_drainer()) return "it is telling the pool who has its records";
+  if (forwarding_notes_.keeps_a_drainer()) return "it is telling the pool who has its records";
   return nullptr;
 }
 

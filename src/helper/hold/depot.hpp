@@ -53,7 +53,7 @@ class Depot {
   [[nodiscard]] bool has_unread_records() const { return holdings_.has_unread_records(); }
 
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
-  [[nodiscard]] const Bequests& bequests() const { return bequests_; }
+  [[nodiscard]] const ForwardingNotes& forwarding_notes() const { return forwarding_notes_; }
   [[nodiscard]] const Stripes& stripes() const { return stripes_; }
   [[nodiscard]] uint64_t held_bytes() const { return holdings_.held_bytes() + stripes_.held_bytes(); }
   [[nodiscard]] std::map<RunId, WaitingBytes> to_pack() const { return write_back_.to_pack(); }
@@ -110,8 +110,8 @@ class Depot {
   DiskWatch disk_watch_;
   Scrubber scrubber_;
   UnreadableRecords unreadable_;
-  Bequests bequests_{node_};
-  Presence presence_{node_, bequests_};
+  ForwardingNotes forwarding_notes_{node_};
+  Presence presence_{node_, forwarding_notes_};
   LateFiles late_files_{node_};
   WriteBack write_back_;
   BurstWatch burst_;

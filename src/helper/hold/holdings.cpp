@@ -211,7 +211,7 @@ void Holdings::tell_partners(const StepName& step, std::span<const HeldRef> reco
 
 void Holdings::give_up(const StepName& step, std::span<const HeldRef> records, const Holders& heirs) {
   tell_partners(step, records, heirs);
-  // Neither a receipt nor a bequest counts on a copy that only repair has made.
+  // Neither a receipt nor a forwarding note counts on a copy that only repair has made.
   const auto is_counted_on = [](const HeldRef& held) { return !held->is_repair || held->stays_copied; };
   if (node_.draining() || std::ranges::any_of(records, is_counted_on)) on_left(step, heirs);
   for (const HeldRef& held : records) drop(held);

@@ -6,7 +6,7 @@
 #include "common/format/record.hpp"
 #include "common/protocol/admin.hpp"
 #include "common/protocol/names.hpp"
-#include "helper/hold/bequest.hpp"
+#include "helper/hold/forwarding_note.hpp"
 
 namespace tp {
 
@@ -57,8 +57,8 @@ struct AreYouThere {
   static constexpr uint16_t kType = 48;
   struct Reply {
     bool has_parity = false;  // Then it may have given a receipt for a record that it cannot give.
-    Bequest bequest;
-    MSGPACK_DEFINE(has_parity, bequest)
+    ForwardingNote forwarding_note;
+    MSGPACK_DEFINE(has_parity, forwarding_note)
   };
   Incarnation to{};
   MSGPACK_DEFINE(to)

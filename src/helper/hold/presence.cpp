@@ -14,8 +14,8 @@ constexpr Duration kPresencePatience = 2s;
 
 }  // namespace
 
-Presence::Presence(Node& node, const Bequests& bequests)
-    : node_(node), bequests_(bequests), news_(node.loop) {
+Presence::Presence(Node& node, const ForwardingNotes& forwarding_notes)
+    : node_(node), forwarding_notes_(forwarding_notes), news_(node.loop) {
   node_.directory.observe([this] {
     if (node_.directory.helpers_changed()) note_helpers();
   });
@@ -104,10 +104,10 @@ const AreYouThere::Reply* Presence::answer_since(Incarnation helper, Instant sin
   return &*found->second.answer;
 }
 
-const Bequest* Presence::bequest_of(Incarnation helper, Instant since) const {
-  if (const Bequest* last = bequests_.last_of(helper)) return last;
+const ForwardingNote* Presence::forwarding_note_of(Incarnation helper, Instant since) const {
+  if (const ForwardingNote* last = forwarding_notes_.last_of(helper)) return last;
   const AreYouThere::Reply* answer = answer_since(helper, since);
-  return answer != nullptr ? &answer->bequest : nullptr;
+  return answer != nullptr ? &answer->forwarding_note : nullptr;
 }
 
 }  // namespace tp

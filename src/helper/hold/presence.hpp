@@ -1,5 +1,5 @@
 // Whether the helpers that are said to hold something are still there. A helper that answers in the same
-// incarnation has the same disk, and drops nothing that is not stored or in its bequest.
+// incarnation has the same disk, and drops nothing that is not stored or in its forwarding note.
 #pragma once
 
 #include <set>
@@ -11,7 +11,7 @@ namespace tp {
 
 class Presence {
  public:
-  Presence(Node& node, const Bequests& bequests);
+  Presence(Node& node, const ForwardingNotes& forwarding_notes);
 
   // For repairs, which ask again and again. No if it has left or lost its lease, refuses, or has
   // left a question unanswered for a second. Nothing while the first answer is awaited.
@@ -25,10 +25,12 @@ class Presence {
   [[nodiscard]] bool has_had_parity(Incarnation helper) const;  // By its last answer.
   // True if its last question has failed, or one is late.
   [[nodiscard]] bool is_overdue(Incarnation helper) const;
-  [[nodiscard]] bool has_drained(Incarnation helper) const { return bequests_.last_of(helper) != nullptr; }
+  [[nodiscard]] bool has_drained(Incarnation helper) const {
+    return forwarding_notes_.last_of(helper) != nullptr;
+  }
   // From such an answer, or the last if it has drained. Null if there is neither.
-  [[nodiscard]] const Bequest* bequest_of(Incarnation helper, Instant since) const;
-  [[nodiscard]] const Bequest& own_bequest() const { return bequests_.own(); }
+  [[nodiscard]] const ForwardingNote* forwarding_note_of(Incarnation helper, Instant since) const;
+  [[nodiscard]] const ForwardingNote& own_forwarding_note() const { return forwarding_notes_.own(); }
   // To be awaited: an answer, or a change in the pool.
   [[nodiscard]] auto news(Instant deadline) { return news_.until(deadline); }
 
@@ -49,7 +51,7 @@ class Presence {
   Task<> question(Incarnation helper, LinkId link, Instant asked);
 
   Node& node_;
-  const Bequests& bequests_;
+  const ForwardingNotes& forwarding_notes_;
   std::map<Incarnation, Sighting> sightings_;
   Signal news_;
   Scope scope_;

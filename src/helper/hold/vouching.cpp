@@ -10,25 +10,25 @@ namespace {
 // So the other holders are asked only if the likeliest has not answered in this time.
 constexpr Duration kTimeForOneHolder = kQueueSlack / 10;
 
-// Whether each record of the step that the bequest may be about is still with a helper that has answered
-// since then. Heirs may have heirs. At each handing on, too few of them must be silent to have had all
-// copies.
-bool heirs_are_there(Node& node, Presence& presence, const Bequest& bequest, const StepName& step,
-                     Instant since) {
+// Whether each record of the step that the forwarding note may be about is still with a helper that has
+// answered since then. Heirs may have heirs. At each handing on, too few of them must be silent to have had
+// all copies.
+bool heirs_are_there(Node& node, Presence& presence, const ForwardingNote& forwarding_note,
+                     const StepName& step, Instant since) {
   std::set<Incarnation> seen;
   size_t silent = 0;
   std::set<std::string> silent_domains;
   uint32_t least_copies = UINT32_MAX;
   uint32_t least_domains = UINT32_MAX;
-  for (std::vector<Bequest> open{bequest}; !open.empty();) {
-    const Bequest next = std::move(open.back());
+  for (std::vector<ForwardingNote> open{forwarding_note}; !open.empty();) {
+    const ForwardingNote next = std::move(open.back());
     open.pop_back();
     if (!next.covers(step)) continue;
     least_copies = std::min(least_copies, next.least_copies);
     least_domains = std::min(least_domains, next.least_domains);
     for (const Incarnation heir : next.heirs) {
       if (!seen.insert(heir).second) continue;
-      if (const Bequest* its = presence.bequest_of(heir, since)) {
+      if (const ForwardingNote* its = presence.forwarding_note_of(heir, since)) {
         open.push_back(*its);
         continue;
       }
@@ -51,10 +51,12 @@ class Witnesses {
   bool stands_for_all(Incarnation helper) {
     const auto [known, is_new] = known_.try_emplace(helper);
     if (!is_new) return known->second;
-    const Bequest* bequest =
-        helper == node_.self.incarnation ? &presence_.own_bequest() : presence_.bequest_of(helper, since_);
-    if (bequest == nullptr) presence_.ask(helper, since_);
-    return known->second = bequest != nullptr && heirs_are_there(node_, presence_, *bequest, step_, since_);
+    const ForwardingNote* forwarding_note = helper == node_.self.incarnation
+                                                ? &presence_.own_forwarding_note()
+                                                : presence_.forwarding_note_of(helper, since_);
+    if (forwarding_note == nullptr) presence_.ask(helper, since_);
+    return known->second = forwarding_note != nullptr &&
+                           heirs_are_there(node_, presence_, *forwarding_note, step_, since_);
   }
 
  private:
@@ -101,7 +103,7 @@ class Confirmation {
     const auto has_it = [&](Incarnation holder) {
       const AreYouThere::Reply* answer = answer_of(holder);
       return answer != nullptr && (holder == holders.front() || !answer->has_parity) &&
-             !answer->bequest.covers(step_);
+             !answer->forwarding_note.covers(step_);
     };
     const auto has_seen_to_it = [&](Incarnation holder) {
       return presence_.has_drained(holder) && witnesses.stands_for_all(holder);

@@ -23,11 +23,11 @@ bool Roster::has_claim(const Seat& seat) const {
 }
 
 // A seat's later programs are refused for the seat alone, and so do not count.
-void Roster::note_forerunners(uint32_t seat, uint32_t count) {
-  const auto [least, is_new] = least_forerunners_.try_emplace(seat, count);
-  if (!is_new && --forerunners_[least->second] == 0) forerunners_.erase(least->second);
+void Roster::note_earlier_programs(uint32_t seat, uint32_t count) {
+  const auto [least, is_new] = least_earlier_programs_.try_emplace(seat, count);
+  if (!is_new && --earlier_programs_[least->second] == 0) earlier_programs_.erase(least->second);
   least->second = std::min(least->second, count);
-  ++forerunners_[least->second];
+  ++earlier_programs_[least->second];
 }
 
 bool Roster::note(Visit visit) {
@@ -56,7 +56,8 @@ bool Roster::note(Visit visit) {
     std::set<uint64_t>& holders = claims_[visit.seat->number];
     holders.insert(visit.seat->holder);
     is_contested_ |= holders.size() > 1;
-    if (visit.seat->forerunners) note_forerunners(visit.seat->number, *visit.seat->forerunners);
+    if (visit.seat->earlier_programs)
+      note_earlier_programs(visit.seat->number, *visit.seat->earlier_programs);
   }
   return is_news;
 }
@@ -71,8 +72,8 @@ Roll Roster::roll(const std::vector<Visit>& visitors) const {
     if (!visit.seat) continue;
     const auto claims = claims_.find(visit.seat->number);
     const bool has_rival = claims != claims_.end() && claims->second != std::set{visit.seat->holder};
-    const bool may_be_second = is_contested_ && !visit.seat->forerunners;
-    if (has_rival || may_be_second || forerunners_.size() > 1) roll.contested.insert(visit.seat->number);
+    const bool may_be_second = is_contested_ && !visit.seat->earlier_programs;
+    if (has_rival || may_be_second || earlier_programs_.size() > 1) roll.contested.insert(visit.seat->number);
   }
   return roll;
 }

@@ -23,7 +23,7 @@ class Roster {
 
  private:
   void count(const Visit& visit, int times);
-  void note_forerunners(uint32_t seat, uint32_t count);
+  void note_earlier_programs(uint32_t seat, uint32_t count);
   [[nodiscard]] bool has_claim(const Seat& seat) const;
 
   std::map<uint64_t, Visit> writers_;
@@ -32,12 +32,12 @@ class Roster {
   uint64_t present_ = 0;
   uint64_t visits_ = 0;
   uint32_t seats_ = 0;
-  // Two programs have asked for one seat, so one that cannot count its forerunners may be a second too.
+  // Two programs have asked for one seat, so one that cannot count its earlier_programs may be a second too.
   bool is_contested_ = false;
-  std::map<uint32_t, std::set<uint64_t>> claims_;   // All who have asked for each seat.
-  std::map<uint32_t, int> done_;                    // How many visits say so of each seat.
-  std::map<uint32_t, uint32_t> least_forerunners_;  // By seat.
-  std::map<uint32_t, int> forerunners_;             // How many seats have each such number.
+  std::map<uint32_t, std::set<uint64_t>> claims_;        // All who have asked for each seat.
+  std::map<uint32_t, int> done_;                         // How many visits say so of each seat.
+  std::map<uint32_t, uint32_t> least_earlier_programs_;  // By seat.
+  std::map<uint32_t, int> earlier_programs_;             // How many seats have each such number.
 };
 
 // What an idle run keeps of its visits. Nobody has it open.

@@ -43,10 +43,10 @@ Result<StepDraft> draft_manifest(Store& /*store*/, const RunRef& run, StepIndex 
 
 Task<Result<StepDraft>> draft_of(Node& node, ShardCalls& shards, RunRef run, StepIndex step,
                                  Collection collection, std::shared_ptr<Trial> trial,
-                                 Procession& procession) {
+                                 PublishPipeline& pipeline) {
   if (run->declaration.writers > 0)
     co_return co_await read_whole_step(node, shards.for_new_files(), run, step, std::move(collection),
-                                       std::move(trial), procession);
+                                       std::move(trial), pipeline);
   co_return co_await node.in_store(Lane::kPublish, draft_manifest, run, step,
                                    std::make_shared<Collection>(std::move(collection)));
 }
@@ -154,18 +154,18 @@ std::shared_ptr<void> Assembler::room_ahead(const Declaration& declaration, size
 
 // Only a run's oldest step waits for memory, so none that has a permit waits for a step that needs one.
 Task<Assembler::Allowance> Assembler::allow_draft(uint64_t bytes, uint64_t guessed, std::string owner,
-                                                  StepIndex step, Procession& procession) {
+                                                  StepIndex step, PublishPipeline& pipeline) {
   Allowance allowance;
   if (bytes <= kLeastBytesOfAStep) co_return allowance;
-  if (procession.next_at(Procession::Gate::kVisible) < step)
+  if (pipeline.next_at(PublishPipeline::Gate::kVisible) < step)
     allowance.room = take_room(bytes - std::min(bytes, guessed));
   if (allowance.room) co_return allowance;
-  const bool is_oldest = co_await procession.reach(Procession::Gate::kVisible, step);
+  const bool is_oldest = co_await pipeline.reach(PublishPipeline::Gate::kVisible, step);
   const bool is_wide = bytes > kMostBytesOfNarrowDrafts;
   Semaphore& queue = is_wide ? wide_drafts_ : draft_bytes_;
   const size_t weight =
       is_wide ? 1 : std::min(bytes, kMostBytesOfNarrowDrafts / 2);  // Never all for one run.
-  while (is_oldest && procession.has(step)) {
+  while (is_oldest && pipeline.has(step)) {
     allowance.permit = co_await queue.take(weight);
     if (!is_wide || *wide_bytes_of(owner) < kMostBytesOfAnOwnersWideDrafts) break;
     allowance.permit.reset();
@@ -184,13 +184,13 @@ std::shared_ptr<uint64_t> Assembler::wide_bytes_of(const std::string& owner) {
 }
 
 Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::vector<Vote> votes,
-                                             ProcessionRef procession, StageTimes& times) {
+                                             PipelineRef pipeline, StageTimes& times) {
   const RunId id = run->declaration.id;
   std::set<HelperId> holders = first_holders(node_.directory, votes);
-  Result<Publication> outcome = co_await attempt(run, step, std::move(votes), procession, times, holders);
+  Result<Publication> outcome = co_await attempt(run, step, std::move(votes), pipeline, times, holders);
   if (outcome && outcome->visible()) tell_holders(node_, {id, step}, holders);
   const StepIndex oldest =
-      outcome && outcome->visible() ? step + 1 : procession->next_at(Procession::Gate::kVisible);
+      outcome && outcome->visible() ? step + 1 : pipeline->next_at(PublishPipeline::Gate::kVisible);
   std::erase_if(failed_analyses_, [&](const auto& item) {
     const StepName& failed = item.first;
     return failed.run == id ? failed.step < oldest : !node_.directory.run(failed.run);
@@ -199,14 +199,14 @@ Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::ve
 }
 
 Task<Result<Publication>> Assembler::attempt(RunRef run, StepIndex step, std::vector<Vote> votes,
-                                             ProcessionRef procession, StageTimes& times,
+                                             PipelineRef pipeline, StageTimes& times,
                                              std::set<HelperId>& holders) {
   const StepName name{run->declaration.id, step};
   Result<bool> published = co_await node_.in_store(Lane::kPublish, find_published, name);
   if (!published) co_return fail(published.error());
   if (!*published) {
     Result<Publication> publication =
-        co_await assemble(run, name, std::move(votes), procession, times, holders);
+        co_await assemble(run, name, std::move(votes), pipeline, times, holders);
     if (publication && publication->kind == Publication::Kind::kByThisHelper) {
       node_.count("steps_published");
       co_return publication;
@@ -268,14 +268,14 @@ Task<Result<>> Assembler::recount(StepDraft& draft) {
 }
 
 Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::vector<Vote> votes,
-                                              ProcessionRef procession, StageTimes& times,
+                                              PipelineRef pipeline, StageTimes& times,
                                               std::set<HelperId>& holders) {
   const Declaration& declaration = run->declaration;
   Collector collector(node_, flusher_, declaration, step.step, votes);
   // The store may be full, and second copies of later steps would take the room that the oldest needs.
-  collector.before_others = [&] { return procession->reach(Procession::Gate::kVisible, step.step); };
+  collector.before_others = [&] { return pipeline->reach(PublishPipeline::Gate::kVisible, step.step); };
   Result<Collection> collection = co_await collector.collect();
-  if (!procession->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
+  if (!pipeline->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
   if (!collection) co_return fail(collection.error());
   if (!collection->missing.empty()) {
     node_.count(collection->unheard.empty() ? "blocks_found_lost" : "step_waits_for_holder");
@@ -283,23 +283,23 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   }
   times.transfer(collection->waited, StageTimes::kIndexes, StageTimes::kPacks);
   std::optional<Inbox<Result<>>> looking_back;
-  if (step.step > 0 && procession->next_at(Procession::Gate::kVisible) == step.step)
+  if (step.step > 0 && pipeline->next_at(PublishPipeline::Gate::kVisible) == step.step)
     looking_back = node_.in_store(Lane::kPublish, check_predecessor, step);
   const Instant shown = collection->shown;
   holders.merge(collection->writers);
   const uint64_t bytes = declaration.writers > 0 ? memory_to_draft(collection->records) : 0;
-  Allowance allowance = co_await allow_draft(bytes, guess_memory(declaration, votes.size()), run->owner,
-                                             step.step, *procession);
-  if (!procession->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
+  Allowance allowance =
+      co_await allow_draft(bytes, guess_memory(declaration, votes.size()), run->owner, step.step, *pipeline);
+  if (!pipeline->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
   const std::shared_ptr<Trial> trial = begin_trial(node_, step, bytes_ahead_);
   Result<StepDraft> draft =
-      co_await draft_of(node_, flusher_.shards(), run, step.step, std::move(*collection), trial, *procession);
+      co_await draft_of(node_, flusher_.shards(), run, step.step, std::move(*collection), trial, *pipeline);
   allowance.permit.reset();  // Its analyses must not hold up other runs.
-  if (!procession->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
+  if (!pipeline->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
   if (!draft) co_return fail(draft.error());
   if (bytes > kMostBytesOfNarrowDrafts)
     allowance.room = count_towards(wide_bytes_of(run->owner), draft->index.memory);
-  const Result<> checked = co_await check_static_columns(node_, run, *draft, *procession);
+  const Result<> checked = co_await check_static_columns(node_, run, *draft, *pipeline);
   if (!checked) co_return fail(checked.error());
   auto& [manifest, remark, fault, index] = *draft;
   if (fault) {
@@ -308,14 +308,14 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
                           problem_of(std::move(fault->message), std::move(fault->slots), true)};
   }
   times.mark(StageTimes::kIndexes);
-  const Result<> settled = co_await settle_attributes(node_, step, *draft, *procession);
+  const Result<> settled = co_await settle_attributes(node_, step, *draft, *pipeline);
   if (!settled) co_return fail(settled.error());
   // The run must not tell of a step that is never published, and attributes build on those of earlier steps.
   if (!remark.empty() || !index.attributes.empty()) {
-    co_await procession->reach(Procession::Gate::kVisible, step.step);
+    co_await pipeline->reach(PublishPipeline::Gate::kVisible, step.step);
     times.mark(StageTimes::kQueue);
   }
-  if (!procession->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
+  if (!pipeline->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
   if (!remark.empty()) {
     const StepRemark dispute{step.step, remark};
     const Result<> recorded = co_await record_remark(node_, run, dispute);
@@ -348,7 +348,7 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   if (looking_back) follows = co_await *looking_back;
   if (!follows) co_return fail(follows.error());
   using Outcome = ManifestWriter::Outcome;
-  const Result<Outcome> written = co_await writer_.write(step, std::move(manifest), shown, procession, times);
+  const Result<Outcome> written = co_await writer_.write(step, std::move(manifest), shown, pipeline, times);
   if (!written) co_return fail(written.error());
   if (*written == Outcome::kDroppedOut) co_return Publication{Publication::Kind::kDroppedOut};
   if (on_upkeep_due && (has_windows || asks_for_upkeep(declaration))) on_upkeep_due(step.run);

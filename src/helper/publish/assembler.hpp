@@ -13,7 +13,7 @@ struct Publication {
   enum class Kind : uint8_t {
     kByThisHelper,
     kByAnother,
-    kDroppedOut,  // Of its procession.
+    kDroppedOut,  // Of its pipeline.
     kPutOff,      // Its analysis was interrupted, and has attempts left.
     kWaiting,     // For records that only silent helpers can have.
     kLostBlocks,  // Until they are sent again.
@@ -31,8 +31,8 @@ class Assembler {
 
   // `votes` must be decided, in slot order, and the step's full declared set. kClosed if the run has been
   // removed from the store.
-  Task<Result<Publication>> publish(RunRef run, StepIndex step, std::vector<Vote> votes,
-                                    ProcessionRef procession, StageTimes& times);
+  Task<Result<Publication>> publish(RunRef run, StepIndex step, std::vector<Vote> votes, PipelineRef pipeline,
+                                    StageTimes& times);
   // Room to prepare a step before it is its run's oldest, for as long as the result is kept. Null if all runs
   // together have used that up.
   [[nodiscard]] std::shared_ptr<void> room_ahead(const Declaration& declaration, size_t blocks);
@@ -52,12 +52,11 @@ class Assembler {
   [[nodiscard]] std::shared_ptr<void> take_room(uint64_t bytes);
   std::shared_ptr<uint64_t> wide_bytes_of(const std::string& owner);
   Task<Allowance> allow_draft(uint64_t bytes, uint64_t guessed, std::string owner, StepIndex step,
-                              Procession& procession);
-  Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes,
-                                    ProcessionRef procession, StageTimes& times, std::set<HelperId>& holders);
-  Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes,
-                                     ProcessionRef procession, StageTimes& times,
-                                     std::set<HelperId>& holders);
+                              PublishPipeline& pipeline);
+  Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes, PipelineRef pipeline,
+                                    StageTimes& times, std::set<HelperId>& holders);
+  Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes, PipelineRef pipeline,
+                                     StageTimes& times, std::set<HelperId>& holders);
   Task<Result<>> analyse(StepName step, const Declaration& declaration, Manifest& manifest);
   // Mends the statistics of the fields that the draft marks for it, which their analyses then start from.
   Task<Result<>> recount(StepDraft& draft);

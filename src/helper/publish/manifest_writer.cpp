@@ -108,7 +108,7 @@ struct ManifestWriter::Job {
   StepName step;
   std::shared_ptr<Manifest> manifest;
   Instant shown;
-  ProcessionRef procession;
+  PipelineRef pipeline;
   StageTimes times;
 };
 
@@ -123,9 +123,9 @@ bool ManifestWriter::is_writing() const {
 }
 
 Task<Result<ManifestWriter::Outcome>> ManifestWriter::write(StepName step, Manifest manifest, Instant shown,
-                                                            ProcessionRef procession, StageTimes& times) {
+                                                            PipelineRef pipeline, StageTimes& times) {
   const auto job = std::make_shared<Job>(Job{std::move(step), std::make_shared<Manifest>(std::move(manifest)),
-                                             shown, std::move(procession), times});
+                                             shown, std::move(pipeline), times});
   const Inbox<Result<Outcome>> done(node_.loop);
   scope_.spawn(see_through(job, done));
   Result<Outcome> outcome = co_await done;
@@ -143,21 +143,21 @@ Task<> ManifestWriter::see_through(std::shared_ptr<Job> job, Inbox<Result<Outcom
 }
 
 Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
-  using Gate = Procession::Gate;
+  using Gate = PublishPipeline::Gate;
   const StepName& step = job.step;
-  Procession& procession = *job.procession;
+  PublishPipeline& pipeline = *job.pipeline;
   const bool agrees_first = co_await node_.in_store(Lane::kPublish, &Store::agrees_first);
   job.times.mark(StageTimes::kManifest);
 
-  co_await procession.reach(Gate::kVisible, step.step, agrees_first ? kMostAgreedAhead : 0);
-  const bool may_date = co_await procession.reach(Gate::kDated, step.step);
+  co_await pipeline.reach(Gate::kVisible, step.step, agrees_first ? kMostAgreedAhead : 0);
+  const bool may_date = co_await pipeline.reach(Gate::kDated, step.step);
   if (!may_date) co_return Outcome::kDroppedOut;
   job.times.mark(StageTimes::kQueue);
   const Result<> answering = co_await check_shards(job);
   if (!answering) co_return fail(answering.error());
   job.manifest->run = step.run.uid;
   const int64_t date = job.manifest->published_unix_ms = node_.date_unix_ms();
-  procession.pass(Gate::kDated, step.step);
+  pipeline.pass(Gate::kDated, step.step);
   const auto sweep = std::make_shared<Sweep>(Sweep{step});
   scope_.spawn(sweep_later(sweep));  // Even a write that fails may have taken effect.
   const EncodedManifest mine = co_await node_.in_store(Lane::kPublish, encode_draft, job.manifest);
@@ -166,7 +166,7 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
   if (!encoded) co_return fail(encoded.error());
   job.times.mark(StageTimes::kManifest);
 
-  const bool may_create = co_await procession.reach(Gate::kVisible, step.step);
+  const bool may_create = co_await pipeline.reach(Gate::kVisible, step.step);
   if (!may_create) {
     std::ignore = co_await node_.in_store(Lane::kPublish, sweep_step, step);  // A rival may have finished.
     co_return Outcome::kDroppedOut;
@@ -188,7 +188,7 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
   if (!created) co_return fail(created.error());
   job.times.mark(StageTimes::kManifest);
   if (*created) {
-    procession.pass(Gate::kVisible, step.step);
+    pipeline.pass(Gate::kVisible, step.step);
     std::ignore = co_await keep_date_true();  // The create may have hung.
   }
   const bool has_one_shard = !shards_.has_several();

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/format/manifest.hpp"
-#include "helper/publish/procession.hpp"
+#include "helper/publish/pipeline.hpp"
 #include "helper/publish/shard_calls.hpp"
 #include "helper/publish/stage_times.hpp"
 
@@ -24,7 +24,7 @@ class ManifestWriter {
 
   // The files that the manifest names must be durable, and their shards have answered since `shown`. Unless
   // the step drops out, its folder is then tidy. On several shards it is tidied later, as they answer.
-  Task<Result<Outcome>> write(StepName step, Manifest manifest, Instant shown, ProcessionRef procession,
+  Task<Result<Outcome>> write(StepName step, Manifest manifest, Instant shown, PipelineRef pipeline,
                               StageTimes& times);
   // To leave now might leave a published step's folder untidy.
   [[nodiscard]] bool is_writing() const;

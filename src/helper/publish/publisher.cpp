@@ -57,7 +57,7 @@ Publisher::Publisher(Node& node, PublisherParts parts, RunRef run, std::shared_p
 }
 
 Publisher::~Publisher() {
-  if (procession_) procession_->cut(procession_->next_at(Procession::Gate::kVisible) + 1);
+  if (pipeline_) pipeline_->cut(pipeline_->next_at(PublishPipeline::Gate::kVisible) + 1);
   parts_.clocks.remove(clock_);
   member_->listen({});
   member_->handle(member_event::Assembling{false});
@@ -118,7 +118,7 @@ Task<> Publisher::run() {
 }
 
 Task<> Publisher::publish_from(StepIndex first) {
-  procession_ = std::make_shared<Procession>(node_.loop, first, procession_.get());
+  pipeline_ = std::make_shared<PublishPipeline>(node_.loop, first, pipeline_.get());
   const auto begin = [this](StepIndex step, std::shared_ptr<void> room) {
     under_way_.push_back({step, StageTimes(node_.loop, node_.loop.now() - quiet_for(step)), std::move(room)});
     scope_.spawn(try_step(under_way_.back()));
@@ -149,17 +149,17 @@ Task<> Publisher::publish_from(StepIndex first) {
 // is full from the start, but belongs to the run only once a later one has a block.
 bool Publisher::may_prepare(StepIndex step) const {
   return leading_ && member_->notes().assembling && member_->notes().problem.message.empty() &&
-         procession_->has(step) && under_way_.size() < kMostStepsAtOnce && step < member_->acceptor().end() &&
+         pipeline_->has(step) && under_way_.size() < kMostStepsAtOnce && step < member_->acceptor().end() &&
          (is_full(step) ||
-          (quiet_for(step) >= kStagger && procession_->next_at(Procession::Gate::kComplete) == step));
+          (quiet_for(step) >= kStagger && pipeline_->next_at(PublishPipeline::Gate::kComplete) == step));
 }
 
 // The others must not defer to one that hangs in an older step, or has failed at this one before.
 void Publisher::note_assembling() {
   const bool is_at_it =
       member_->notes().problem.message.empty() && !under_way_.empty() && under_way_.front().step == oldest_ &&
-      procession_->next_at(procession_->has(oldest_) ? Procession::Gate::kComplete
-                                                     : Procession::Gate::kVisible) > oldest_;
+      pipeline_->next_at(pipeline_->has(oldest_) ? PublishPipeline::Gate::kComplete
+                                                 : PublishPipeline::Gate::kVisible) > oldest_;
   member_->handle(member_event::Assembling{is_at_it});
 }
 
@@ -176,20 +176,20 @@ Task<> Publisher::try_step(Attempt& attempt) {
       votes.reset();
     }
   }
-  if (!votes || step < oldest_) procession_->cut(step);
-  const bool goes_on = co_await procession_->reach(Procession::Gate::kComplete, step);
+  if (!votes || step < oldest_) pipeline_->cut(step);
+  const bool goes_on = co_await pipeline_->reach(PublishPipeline::Gate::kComplete, step);
   if (goes_on) {
     attempt.times.mark(StageTimes::kQueue);
-    procession_->pass(Procession::Gate::kComplete, step);
+    pipeline_->pass(PublishPipeline::Gate::kComplete, step);
     clock_.found_complete(step);
     note_assembling();
     changed_.ring();
     attempt.blocks = digests_of(*votes);
     attempt.outcome =
-        co_await parts_.assembler.publish(run_, step, std::move(*votes), procession_, attempt.times);
+        co_await parts_.assembler.publish(run_, step, std::move(*votes), pipeline_, attempt.times);
   }
   // Whoever has published it instead is likely to be at the next ones too.
-  if (!attempt.outcome || attempt.outcome->kind != Publication::Kind::kByThisHelper) procession_->cut(step);
+  if (!attempt.outcome || attempt.outcome->kind != Publication::Kind::kByThisHelper) pipeline_->cut(step);
   attempt.is_over = true;
   changed_.ring();
 }
@@ -197,7 +197,7 @@ Task<> Publisher::try_step(Attempt& attempt) {
 void Publisher::note_visible(Attempt& attempt) {
   Published notice{.published = attempt.step + 1};
   if (attempt.outcome->kind != Publication::Kind::kByThisHelper) return announce(std::move(notice));
-  if (procession_->has(attempt.step)) {  // Or else it has yielded already.
+  if (pipeline_->has(attempt.step)) {  // Or else it has yielded already.
     if (lead_.rank_of(position_) != 0) node_.count("step_published_by_backup");
     const bool is_behind = member_->acceptor().open_steps() > 2;
     notice.handoff =
@@ -206,7 +206,7 @@ void Publisher::note_visible(Attempt& attempt) {
   const bool goes_on = notice.handoff && !notice.handoff->yields;
   if (notice.handoff && !goes_on) {
     node_.count("slow_assembler_yielded");
-    procession_->cut(notice.published);
+    pipeline_->cut(notice.published);
   }
   notice.blocks = std::move(attempt.blocks);
   parts_.digests.note({member_->run(), attempt.step}, notice.blocks);

@@ -35,7 +35,7 @@ class Publisher {
   [[nodiscard]] ConfigId config() const { return member_->config(); }
 
  private:
-  // One step of a procession.
+  // One step of a pipeline.
   struct Attempt {
     StepIndex step = 0;
     StageTimes times;
@@ -76,7 +76,7 @@ class Publisher {
   Instant not_before_;
   Duration back_off_{0};
   std::optional<Instant> lost_since_;  // Blocks of the oldest step.
-  ProcessionRef procession_;           // The last one.
+  PipelineRef pipeline_;               // The last one.
   std::deque<Attempt> under_way_;      // Its steps, until they are announced.
   Bell changed_;
   Scope scope_;

@@ -20,21 +20,21 @@ Result<std::vector<WholeField>> read_static_columns(Store& store, const RunRef& 
 
 }  // namespace
 
-Task<Result<>> check_static_columns(Node& node, RunRef run, StepDraft& draft, Procession& procession) {
+Task<Result<>> check_static_columns(Node& node, RunRef run, StepDraft& draft, PublishPipeline& pipeline) {
   const Manifest& manifest = draft.manifest;
   if (draft.fault || !manifest.whole || manifest.step == 0 ||
       std::ranges::count(manifest.whole->fields, ArrayKind::kRows, &WholeField::kind) == 0)
     co_return Result<>();
-  if (!procession.static_columns) {
+  if (!pipeline.static_columns) {
     const bool has_first =
-        co_await procession.reach(Procession::Gate::kVisible, manifest.step, manifest.step - 1);
+        co_await pipeline.reach(PublishPipeline::Gate::kVisible, manifest.step, manifest.step - 1);
     if (!has_first) co_return Result<>();
     Result<std::vector<WholeField>> columns =
         co_await node.in_store(Lane::kPublish, read_static_columns, run);
     if (!columns) co_return fail(columns.error());
-    procession.static_columns = std::move(*columns);
+    pipeline.static_columns = std::move(*columns);
   }
-  for (const WholeField& fixed : *procession.static_columns) {
+  for (const WholeField& fixed : *pipeline.static_columns) {
     const WholeField* other = manifest.whole->column_unlike(fixed);
     if (other == nullptr) continue;
     draft.fault = TilingFault{fmt::format(

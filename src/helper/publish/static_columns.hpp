@@ -4,11 +4,11 @@
 
 #include "helper/node/node.hpp"
 #include "helper/publish/draft.hpp"
-#include "helper/publish/procession.hpp"
+#include "helper/publish/pipeline.hpp"
 
 namespace tp {
 
 // Gives the draft a fault if one of its columns differs in length from a static one that it does not replace.
-Task<Result<>> check_static_columns(Node& node, RunRef run, StepDraft& draft, Procession& procession);
+Task<Result<>> check_static_columns(Node& node, RunRef run, StepDraft& draft, PublishPipeline& pipeline);
 
 }  // namespace tp

@@ -36,25 +36,25 @@ void add_recalled(StepDraft& draft, StepAttributes values) {
 
 }  // namespace
 
-Task<Result<FieldMarks>> find_marks(Node& node, StepName step, FieldMarks given, Procession& procession) {
-  if (const StepIndex steps = procession.unknown_steps(); steps > 0) {
+Task<Result<FieldMarks>> find_marks(Node& node, StepName step, FieldMarks given, PublishPipeline& pipeline) {
+  if (const StepIndex steps = pipeline.unknown_steps(); steps > 0) {
     Result<FieldMarks> earlier = co_await node.in_store(Lane::kPublish, read_lasting_marks, step.run, steps);
     if (!earlier) co_return fail(earlier.error());
-    procession.learn(std::move(*earlier));
+    pipeline.learn(std::move(*earlier));
   }
-  co_return co_await procession.marks_at(step.step, std::move(given));
+  co_return co_await pipeline.marks_at(step.step, std::move(given));
 }
 
-Task<Result<>> settle_attributes(Node& node, StepName step, StepDraft& draft, Procession& procession) {
+Task<Result<>> settle_attributes(Node& node, StepName step, StepDraft& draft, PublishPipeline& pipeline) {
   IndexDraft& index = draft.index;
   const std::optional<Digest> digest = digest_of_attributes(index);
-  const bool change_nothing = co_await procession.repeats(step.step, digest);
+  const bool change_nothing = co_await pipeline.repeats(step.step, digest);
   if (change_nothing) {
     index.attributes.clear();
     index.repeated.clear();
   }
   if (!index.repeated.empty()) {
-    const bool is_next = co_await procession.reach(Procession::Gate::kVisible, step.step);
+    const bool is_next = co_await pipeline.reach(PublishPipeline::Gate::kVisible, step.step);
     if (!is_next) co_return Result<>();
     Result<StepAttributes> values =
         co_await node.in_store(Lane::kPublish, recall_attributes, step.run, step.step, index.repeated);

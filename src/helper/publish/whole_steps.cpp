@@ -141,7 +141,7 @@ Result<Buffers> finish_draft(Store& /*store*/, const std::shared_ptr<StepDraft>&
 
 Task<Result<StepDraft>> read_whole_step(Node& node, std::vector<ShardId> shards, RunRef run, StepIndex step,
                                         Collection collection, std::shared_ptr<Trial> trial,
-                                        Procession& procession) {
+                                        PublishPipeline& pipeline) {
   const auto gathering = std::make_shared<Gathering>(
       Gathering{std::move(run), step, std::move(collection.records), std::move(collection.starts),
                 std::move(trial), std::move(shards)});
@@ -173,7 +173,7 @@ Task<Result<StepDraft>> read_whole_step(Node& node, std::vector<ShardId> shards,
     if (!added) co_return fail(added.error());
   }
   const StepName name{gathering->run->declaration.id, step};
-  Result<FieldMarks> marks = co_await find_marks(node, name, marks_given(gathering->sum), procession);
+  Result<FieldMarks> marks = co_await find_marks(node, name, marks_given(gathering->sum), pipeline);
   if (!marks) co_return fail(marks.error());
   gathering->sum.marks = std::move(*marks);
   co_return co_await node.in_store(Lane::kPublish, draft_gathered, gathering);

@@ -4,7 +4,7 @@
 #include "helper/node/node.hpp"
 #include "helper/publish/collector.hpp"
 #include "helper/publish/draft.hpp"
-#include "helper/publish/procession.hpp"
+#include "helper/publish/pipeline.hpp"
 #include "helper/publish/shard_calls.hpp"
 #include "helper/publish/trial.hpp"
 
@@ -14,7 +14,7 @@ namespace tp {
 // Files that it makes go to the first of `shards` that takes them.
 Task<Result<StepDraft>> read_whole_step(Node& node, std::vector<ShardId> shards, RunRef run, StepIndex step,
                                         Collection collection, std::shared_ptr<Trial> trial,
-                                        Procession& procession);
+                                        PublishPipeline& pipeline);
 // The most memory that drafting them all at once would take.
 uint64_t memory_to_draft(std::span<const PackedRecord> parts);
 

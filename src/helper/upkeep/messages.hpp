@@ -7,16 +7,16 @@ namespace tp::upkeep {
 // How long a caller waits for an answer or a heartbeat.
 constexpr std::chrono::seconds kPatience{5};
 
-// To the dean and its deputies: the run has published a step. It only saves time, so it may be lost.
+// To the scheduler and its deputies: the run has published a step. It only saves time, so it may be lost.
 struct StepNews {
   static constexpr uint16_t kType = 120;
   RunId run;
   MSGPACK_DEFINE(run)
 };
 
-struct AskDean {
+struct AskScheduler {
   static constexpr uint16_t kType = 140;
-  using Reply = bool;  // It acts as the dean, and that work moves.
+  using Reply = bool;  // It acts as the scheduler, and that work moves.
   MSGPACK_DEFINE()
 };
 

@@ -151,7 +151,7 @@ class RunChooser {
     if (ancestry_.processes().empty()) return seat;
     const ProcessInfo& first = ancestry_.processes()[ancestry_.program()];
     seat.holder = mix(first.identity, first.stack);
-    if (ancestry_.program() == 0 && launcher_->is_direct) seat.forerunners = first.forerunners;
+    if (ancestry_.program() == 0 && launcher_->is_direct) seat.earlier_programs = first.earlier_programs;
     return seat;
   }
 

@@ -44,14 +44,14 @@ uint64_t birth_of(uint32_t pid, const std::string& tick) {
   return std::stoull(tick) << kPidBits | pid;
 }
 
-std::vector<ProcessInfo>& bequest() {
+std::vector<ProcessInfo>& forwarding_note() {
   static auto& processes = *new std::vector<ProcessInfo>;  // Exit handlers may need it.
   return processes;
 }
 
 // Each program leaves an empty file open, which is named for it. That outlasts any exec, as a variable would
 // not.
-uint32_t count_forerunners(const ProcessInfo& self) {
+uint32_t count_earlier_programs(const ProcessInfo& self) {
   const std::string of_process = fmt::format("tidepool-program-{:x}-", self.identity);
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
   const std::string_view new_at_each_exec(reinterpret_cast<const char*>(getauxval(AT_RANDOM)), 16);
@@ -123,18 +123,19 @@ std::vector<ProcessInfo> lineage() {
                      birth_of(number, fields[kStartTime]), std::stoull(fields[kStack]),
                      (std::stoull(fields[kFlags]) & kForkedWithoutExec) != 0});
     pid = fields[kParent];
-    if (!bequest().empty() && bequest().front().pid == number)
-      found.back().forerunners = bequest().front().forerunners;
-    if (found.size() > 1 || bequest().empty() || bequest().front().pid == number) continue;
-    found.insert(found.end(), bequest().begin(), bequest().end());
+    if (!forwarding_note().empty() && forwarding_note().front().pid == number)
+      found.back().earlier_programs = forwarding_note().front().earlier_programs;
+    if (found.size() > 1 || forwarding_note().empty() || forwarding_note().front().pid == number) continue;
+    found.insert(found.end(), forwarding_note().begin(), forwarding_note().end());
     break;
   }
   return found;
 }
 
-void bequeath_lineage() {
-  bequest() = lineage();
-  if (!bequest().empty()) bequest().front().forerunners = count_forerunners(bequest().front());
+void pass_on_lineage() {
+  forwarding_note() = lineage();
+  if (!forwarding_note().empty())
+    forwarding_note().front().earlier_programs = count_earlier_programs(forwarding_note().front());
 }
 
 std::string control_groups() {

@@ -26,7 +26,7 @@ struct ProcessInfo {
   uint64_t stack = 0;    // Where it begins, which changes when the process runs another program.
   bool is_fork = false;  // It still runs its parent's program.
   // Only of this process: how many programs with this library it has run before the present one.
-  uint32_t forerunners = 0;
+  uint32_t earlier_programs = 0;
 };
 
 // Random. A forked child gets another.
@@ -43,8 +43,8 @@ bool has_children();
 // This process, its parent and so on, as far as /proc shows them.
 std::vector<ProcessInfo> lineage();
 // From now on a forked child has this process for its parent, even as an orphan, and a program that it runs
-// next counts this one as a forerunner. Not beside other threads.
-void bequeath_lineage();
+// next counts this one as an earlier program. Not beside other threads.
+void pass_on_lineage();
 
 // The text of /proc/self/cgroup.
 std::string control_groups();

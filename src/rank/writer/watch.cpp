@@ -27,7 +27,7 @@ Watch::Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Atte
       launch_(std::move(launch)),
       attendance_(std::move(attendance)),
       lot_(lot),
-      sentry_(launch_.is_judge || (launch_.ranks > 1 && launch_.ranks <= kSentries)),
+      keeps_asking_(launch_.is_judge || (launch_.ranks > 1 && launch_.ranks <= kSentries)),
       due_(now),
       writers_(launch_.ranks),
       is_first_writer_(launch_.is_alone() && attendance_->lock()->end == 0) {
@@ -75,7 +75,7 @@ void Watch::took(const BlockKey& block) {
     process->is_checked = process->has_waited = false;
   }
   if (untold_remark_) notices_.push_back(*std::exchange(untold_remark_, std::nullopt));
-  sentry_ |= slot % ((declaration_.slot_count() + kSentries - 1) / kSentries) == 0;
+  keeps_asking_ |= slot % ((declaration_.slot_count() + kSentries - 1) / kSentries) == 0;
   if (blockage_ && step < refused_from_) blockage_->dead_end.reset();
   if (std::exchange(phase_, Phase::kWriting) == Phase::kWriting) return;
   join();
@@ -89,14 +89,14 @@ Result<SendReport> Watch::attempted(StepIndex step, Result<SendReport> answer, I
     last_saved_ = now;
     saved_before_ = std::max(saved_before_, step + 1);
     pause_ = kFirstPause;
-    if (sentry_ && !doom_ && awaited_serial_ == 0) due_ = std::min(due_, now + pause_);
+    if (keeps_asking_ && !doom_ && awaited_serial_ == 0) due_ = std::min(due_, now + pause_);
     return answer;
   }
   if (!blockage_ || blockage_->is_over(now)) {
-    const Duration turn(sentry_ ? 0 : lot_ % static_cast<uint64_t>(notice_period().count()));
+    const Duration turn(keeps_asking_ ? 0 : lot_ % static_cast<uint64_t>(notice_period().count()));
     blockage_ = Blockage{.since = now, .step = step, .next_notice = now + Blockage::kNoticeAfter + turn};
     // Any rank that may be too far ahead asks soon, so that its timeout can name the missing block.
-    blockage_->next_question = sentry_ || step >= refused_from_
+    blockage_->next_question = keeps_asking_ || step >= refused_from_
                                    ? now + kFirstPause
                                    : blockage_->next_notice - Blockage::kQuestionPeriod;
   }
@@ -119,7 +119,7 @@ void Watch::caller_waits(Instant now, bool closing) {
   blockage.waited = now;
   if (closing && !std::exchange(blockage.is_closing, true)) blockage.next_question = now;
   if (now >= blockage.next_question && awaited_serial_ == 0) {
-    const bool is_eager = sentry_ || (blockage.step >= refused_from_ && blockage.cause.empty());
+    const bool is_eager = keeps_asking_ || (blockage.step >= refused_from_ && blockage.cause.empty());
     blockage.wants_answer = true;
     blockage.next_question = now + (is_eager ? Blockage::kQuestionPeriod : notice_period());
     due_ = now;
@@ -157,7 +157,7 @@ CheckRun Watch::question() {
   if (leaving && must_tell_end()) visit.last = leave_.last;
   request.is_just_opened = std::exchange(just_opened_, false);
   asks_for_caller_ = blockage_ && std::exchange(blockage_->wants_answer, false);
-  request.look_in_store = asks_for_caller_ || (leaving && (sentry_ || leave_.at_exit) && due_ == left_);
+  request.look_in_store = asks_for_caller_ || (leaving && (keeps_asking_ || leave_.at_exit) && due_ == left_);
   awaited_serial_ = visit.serial;
   due_ = Instant::max();
   return request;
@@ -187,7 +187,7 @@ bool Watch::answered(const CheckRun& question, const Result<RunProgress>& answer
   }
   if (joining_) return answer.has_value();
   const bool open = !answer || answer->state == State::kOpen;
-  if (sentry_ && open && !doom_ && published_ < saved_before_ && now - last_saved_ < kWatchTime) {
+  if (keeps_asking_ && open && !doom_ && published_ < saved_before_ && now - last_saved_ < kWatchTime) {
     due_ = std::min(due_, now + pause_);
     pause_ = std::min(2 * pause_, kLongestPause);
   }

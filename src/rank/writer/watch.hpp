@@ -108,7 +108,7 @@ class Watch {
   const Launch launch_;
   const std::shared_ptr<Attendance> attendance_;
   const uint64_t lot_;
-  bool sentry_;  // It is one of the few ranks of the run that keep asking.
+  bool keeps_asking_;  // It is one of the few ranks of the run that keep asking.
 
   Phase phase_ = Phase::kWriting;
   bool joining_ = true;

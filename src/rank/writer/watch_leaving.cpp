@@ -68,7 +68,7 @@ void Watch::go_on_leaving(const Result<RunProgress>& answer, Instant now) {
   const bool is_heard = answer && answer->state != State::kAsleep;
   if (is_heard && !is_worth_awaiting(*answer)) return hang_up();
   // One rank that learns of a fault is enough to fail a job, and many others are still to leave.
-  if (answer && !sentry_ && answer->roll.present >= kSentries && !must_tell_end()) return hang_up();
+  if (answer && !keeps_asking_ && answer->roll.present >= kSentries && !must_tell_end()) return hang_up();
   if (is_heard && leave_.last)
     is_complete_ =
         is_being_closed(*answer) || (answer->is_complete_through(*leave_.last) && !answer->problem_rests);
@@ -91,7 +91,7 @@ void Watch::go_on_leaving(const Result<RunProgress>& answer, Instant now) {
   hang_up();
   if (is_closing)
     notices_.push_back(fmt::format("{} is finished, but not yet closed, so do not move its folder", run));
-  if (!sentry_ || published_ >= end()) return;
+  if (!keeps_asking_ || published_ >= end()) return;
   const std::string cause = answer ? answer->problem : answer.error().message;
   notices_.push_back(fmt::format("{} is not known to be published from {} on{}{}. See `tidepool status`", run,
                                  name(published_), cause.empty() ? "" : ": ", cause));

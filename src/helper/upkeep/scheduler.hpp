@@ -1,28 +1,28 @@
-// The pool's dean lists the notes, and sends each run's visits to another helper.
-// Two deans at once, or none for a while, cost only time.
+// The pool's scheduler lists the notes, and sends each run's visits to another helper.
+// Two schedulers at once, or none for a while, cost only time.
 #pragma once
 
 #include "helper/node/node.hpp"
+#include "helper/upkeep/election.hpp"
 #include "helper/upkeep/messages.hpp"
-#include "helper/upkeep/office.hpp"
 #include "helper/upkeep/rota.hpp"
 
 namespace tp::upkeep {
 
 // Every helper has one.
-class Dean {
+class Scheduler {
  public:
-  explicit Dean(Node& node);
+  explicit Scheduler(Node& node);
 
-  // Tells whichever helper is the dean.
+  // Tells whichever helper is the scheduler.
   void note_published(const RunId& run);
-  // See Rota::waits(). None unless this helper is the dean.
+  // See Rota::waits(). None unless this helper is the scheduler.
   [[nodiscard]] std::vector<std::string> waits() const {
-    return is_dean() ? rota_.waits() : std::vector<std::string>();
+    return is_scheduler() ? rota_.waits() : std::vector<std::string>();
   }
 
  private:
-  [[nodiscard]] bool is_dean() const { return office_.is_held(); }
+  [[nodiscard]] bool is_scheduler() const { return election_.is_held(); }
   [[nodiscard]] bool is_able() const;
   void take_office();
   void on_directory();
@@ -42,7 +42,7 @@ class Dean {
   std::string last_change_;  // Of the rules.
   Bell took_office_;
   Bell changed_;
-  Office office_;
+  Election election_;
   Scope scope_;
 };
 

@@ -12,7 +12,7 @@
 
 namespace tp {
 
-class Procession {
+class PublishPipeline {
  public:
   enum class Gate : uint8_t {
     kComplete,  // Its votes are decided.
@@ -22,8 +22,8 @@ class Procession {
 
   using Marks = Attributes;  // The `missing_value` of each field that has one.
 
-  // The step before `first` must be visible. `earlier` may be the run's last procession.
-  Procession(Loop& loop, StepIndex first, const Procession* earlier = nullptr)
+  // The step before `first` must be visible. `earlier` may be the run's last pipeline.
+  PublishPipeline(Loop& loop, StepIndex first, const PublishPipeline* earlier = nullptr)
       : unknown_steps_(first), moved_(loop) {
     next_.fill(first);
     if (earlier == nullptr || earlier->next_at(Gate::kVisible) != first) return;
@@ -101,6 +101,6 @@ class Procession {
   Signal moved_;
 };
 
-using ProcessionRef = std::shared_ptr<Procession>;
+using PipelineRef = std::shared_ptr<PublishPipeline>;
 
 }  // namespace tp

@@ -1,6 +1,7 @@
 // A helper that has given a receipt may since have left the record to others, its *heirs*, in a drain or as a
 // surplus. Its being there, or its having drained, then shows nothing unless they are there too. So it keeps
-// a *bequest* that names them. It gives that with each sign of life, and a drainer's last one to the pool.
+// a *forwarding note* that names them. It gives that with each sign of life, and a drainer's last one to the
+// pool.
 #pragma once
 
 #include "helper/node/node.hpp"
@@ -8,7 +9,7 @@
 namespace tp {
 
 // It is of one size however many records were left, so it says less than is true, and never more. No I/O.
-struct Bequest {
+struct ForwardingNote {
   std::map<RunId, StepIndex> last_steps;  // Of which it has left a record.
   std::set<Incarnation> heirs;
   uint32_t least_copies = UINT32_MAX;  // That any of those records had among them.
@@ -21,18 +22,20 @@ struct Bequest {
 };
 
 // From a drainer that holds nothing more.
-struct LastBequest {
+struct LastForwardingNote {
   static constexpr uint16_t kType = 141;
   using Reply = NoReply;
   Incarnation from{};
-  Bequest bequest;
-  MSGPACK_DEFINE(from, bequest)
+  ForwardingNote forwarding_note;
+  MSGPACK_DEFINE(from, forwarding_note)
 };
 
 // This helper's own, and those of the helpers that have lately drained.
-class Bequests {
+class ForwardingNotes {
  public:
-  explicit Bequests(Node& node) : node_(node) { node_.serve(this, &Bequests::on_last_bequest); }
+  explicit ForwardingNotes(Node& node) : node_(node) {
+    node_.serve(this, &ForwardingNotes::on_last_forwarding_note);
+  }
 
   void note_receipt() { last_receipt_ = node_.loop.now(); }
   void note_left(const StepName& step, const Holders& keepers) { own_.add(step, keepers, node_.directory); }
@@ -40,19 +43,19 @@ class Bequests {
   void drain(std::function<bool()> has_nothing_else);
   [[nodiscard]] bool keeps_a_drainer() const { return is_telling_; }
 
-  [[nodiscard]] const Bequest& own() const { return own_; }
+  [[nodiscard]] const ForwardingNote& own() const { return own_; }
   // Null unless that helper has drained and told this one.
-  [[nodiscard]] const Bequest* last_of(Incarnation helper) const;
+  [[nodiscard]] const ForwardingNote* last_of(Incarnation helper) const;
 
  private:
-  void on_last_bequest(const LastBequest& notice, const Caller& caller);
+  void on_last_forwarding_note(const LastForwardingNote& notice, const Caller& caller);
   Task<> tell_pool(std::function<bool()> has_nothing_else);
 
   Node& node_;
-  Bequest own_;
+  ForwardingNote own_;
   Instant last_receipt_ = Instant::min();
   bool is_telling_ = false;
-  std::map<Incarnation, Bequest> of_drained_;
+  std::map<Incarnation, ForwardingNote> of_drained_;
   std::deque<std::pair<Instant, Incarnation>> by_age_;
   Scope scope_;
 };

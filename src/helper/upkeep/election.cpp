@@ -1,4 +1,4 @@
-#include "helper/upkeep/office.hpp"
+#include "helper/upkeep/election.hpp"
 
 #include "helper/relay/rules.hpp"
 #include "helper/upkeep/messages.hpp"
@@ -11,38 +11,38 @@ constexpr Duration kSeniorsPatience = 2s;
 
 }  // namespace
 
-Office::Office(Node& node, std::function<bool()> is_able, std::function<void()> on_taken)
+Election::Election(Node& node, std::function<bool()> is_able, std::function<void()> on_taken)
     : node_(node), on_taken_(std::move(on_taken)), line_changed_(node.loop) {
-  node_.rpc.serve<AskDean>(Access::kPoolKey,
-                           [this, is_able = std::move(is_able)](AskDean /*question*/, const Caller& caller) {
-                             caller.reply(is_held_ && is_able());
-                           });
+  node_.rpc.serve<AskScheduler>(Access::kPoolKey, [this, is_able = std::move(is_able)](
+                                                      AskScheduler /*question*/, const Caller& caller) {
+    caller.reply(is_held_ && is_able());
+  });
   node_.directory.observe([this] {
     if (node_.directory.helpers_changed()) on_directory();
   });
   scope_.spawn(watch_seniors());
 }
 
-size_t Office::rank() const {
+size_t Election::rank() const {
   return std::ranges::find(line_, node_.self.incarnation, &Identity::incarnation) - line_.begin();
 }
 
-bool Office::is_self_or_senior(Incarnation helper) const {
+bool Election::is_self_or_senior(Incarnation helper) const {
   return std::cmp_less_equal(std::ranges::find(line_, helper, &Identity::incarnation) - line_.begin(),
                              rank());
 }
 
-void Office::on_directory() {
+void Election::on_directory() {
   line_ = choose_relays(node_.directory, std::max<size_t>(node_.directory.failures(), 1) + 1);
   if (rank() == 0 || rank() == line_.size()) hold(rank() < line_.size());
   line_changed_.ring();
 }
 
-void Office::hold(bool is_held) {
+void Election::hold(bool is_held) {
   if (!std::exchange(is_held_, is_held) && is_held) on_taken_();
 }
 
-Task<> Office::watch_seniors() {
+Task<> Election::watch_seniors() {
   const auto is_deputy = [this] { return rank() > 0 && rank() < line_.size(); };
   for (;;) {
     while (!is_deputy()) co_await line_changed_;
@@ -52,10 +52,10 @@ Task<> Office::watch_seniors() {
   }
 }
 
-Task<bool> Office::is_a_senior_able() {
+Task<bool> Election::is_a_senior_able() {
   const Inbox<Answer<bool>> answers(node_.loop);
   const size_t seniors = rank();
-  for (size_t i = 0; i < seniors; ++i) node_.ask(line_[i].address, AskDean{}, kSeniorsPatience, answers);
+  for (size_t i = 0; i < seniors; ++i) node_.ask(line_[i].address, AskScheduler{}, kSeniorsPatience, answers);
   for (size_t awaited = seniors; awaited > 0; --awaited) {
     const Answer<bool> answer = co_await answers;
     if (answer.result.value_or(false)) co_return true;

@@ -1,4 +1,4 @@
-// Which helpers act as the dean. The oldest does. The next oldest, in other failure domains, are its
+// Which helpers act as the scheduler. The oldest does. The next oldest, in other failure domains, are its
 // deputies: each acts while no helper before it answers that its work moves. A lease does not show that.
 #pragma once
 
@@ -6,10 +6,10 @@
 
 namespace tp::upkeep {
 
-class Office {
+class Election {
  public:
   // `is_able` says whether this helper's own work moves.
-  Office(Node& node, std::function<bool()> is_able, std::function<void()> on_taken);
+  Election(Node& node, std::function<bool()> is_able, std::function<void()> on_taken);
 
   [[nodiscard]] bool is_held() const { return is_held_; }
   // Whether that is this helper, or one that it stands in for.

@@ -1,4 +1,4 @@
-#include "helper/hold/bequest.hpp"
+#include "helper/hold/forwarding_note.hpp"
 
 #include "common/protocol/tuning.hpp"
 
@@ -10,12 +10,12 @@ constexpr Duration kRemembered = 10min;  // Far longer than a receipt or a commi
 
 }  // namespace
 
-bool Bequest::covers(const StepName& step) const {
+bool ForwardingNote::covers(const StepName& step) const {
   const auto last = last_steps.find(step.run);
   return last != last_steps.end() && step.step <= last->second;
 }
 
-void Bequest::add(const StepName& step, const Holders& keepers, const Directory& pool) {
+void ForwardingNote::add(const StepName& step, const Holders& keepers, const Directory& pool) {
   std::erase_if(last_steps, [&](const auto& run) { return run.first != step.run && !pool.run(run.first); });
   if (last_steps.empty()) *this = {};
   StepIndex& last = last_steps[step.run];
@@ -29,29 +29,29 @@ void Bequest::add(const StepName& step, const Holders& keepers, const Directory&
   least_domains = std::min<uint32_t>(least_domains, domains.size());
 }
 
-const Bequest* Bequests::last_of(Incarnation helper) const {
+const ForwardingNote* ForwardingNotes::last_of(Incarnation helper) const {
   const auto found = of_drained_.find(helper);
   return found == of_drained_.end() ? nullptr : &found->second;
 }
 
-void Bequests::on_last_bequest(const LastBequest& notice, const Caller& caller) {
+void ForwardingNotes::on_last_forwarding_note(const LastForwardingNote& notice, const Caller& caller) {
   for (; !by_age_.empty() && node_.loop.now() - by_age_.front().first > kRemembered; by_age_.pop_front())
     of_drained_.erase(by_age_.front().second);
-  of_drained_[notice.from] = notice.bequest;
+  of_drained_[notice.from] = notice.forwarding_note;
   by_age_.emplace_back(node_.loop.now(), notice.from);
   caller.reply(NoReply());
 }
 
 // An idle helper's receipts are in no commit, so the shrink of an idle pool costs no messages.
-void Bequests::drain(std::function<bool()> has_nothing_else) {
+void ForwardingNotes::drain(std::function<bool()> has_nothing_else) {
   is_telling_ = last_receipt_ > node_.loop.now() - kLongestRest || !has_nothing_else();
   if (is_telling_) scope_.spawn(tell_pool(std::move(has_nothing_else)));
 }
 
 // Any helper may get a commit. One that has not heard only has the rank place its block again.
-Task<> Bequests::tell_pool(std::function<bool()> has_nothing_else) {
+Task<> ForwardingNotes::tell_pool(std::function<bool()> has_nothing_else) {
   while (!has_nothing_else()) co_await sleep(node_.loop, kTellingPoll);
-  const LastBequest notice{node_.self.incarnation, own_};
+  const LastForwardingNote notice{node_.self.incarnation, own_};
   const Inbox<Result<NoReply>> answers(node_.loop);
   size_t awaited = node_.directory.ring().size();
   for (const HelperEntry* helper : node_.directory.ring())

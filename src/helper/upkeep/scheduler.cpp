@@ -1,4 +1,4 @@
-#include "helper/upkeep/dean.hpp"
+#include "helper/upkeep/scheduler.hpp"
 
 namespace tp::upkeep {
 namespace {
@@ -19,21 +19,21 @@ Result<std::vector<StoreEntry>> list_notes(Store& store) { return store.list(kUp
 
 }  // namespace
 
-Dean::Dean(Node& node)
+Scheduler::Scheduler(Node& node)
     : node_(node),
       took_office_(node.loop),
       changed_(node.loop),
-      office_(
+      election_(
           node, [this] { return is_able(); }, [this] { take_office(); }) {
-  node_.serve(this, &Dean::on_news);
+  node_.serve(this, &Scheduler::on_news);
   node_.directory.observe([this] { on_directory(); });
   scope_.spawn(watch_store());
   scope_.spawn(hand_out());
 }
 
-bool Dean::is_able() const { return node_.loop.now() < store_works_until_ && !is_unheard_; }
+bool Scheduler::is_able() const { return node_.loop.now() < store_works_until_ && !is_unheard_; }
 
-void Dean::take_office() {
+void Scheduler::take_office() {
   next_listing_ = {};
   between_listings_ = kRulePoll;
   store_works_until_ = node_.loop.now() + kPatience;
@@ -43,20 +43,20 @@ void Dean::take_office() {
   changed_.ring();
 }
 
-void Dean::note_published(const RunId& run) {
-  for (const Identity& helper : office_.line())
+void Scheduler::note_published(const RunId& run) {
+  for (const Identity& helper : election_.line())
     node_.rpc.tell(node_.peers.link(helper.address), StepNews{run});
 }
 
-void Dean::on_news(const StepNews& news, const Caller& /*caller*/) {
-  if (!is_dean()) return;
+void Scheduler::on_news(const StepNews& news, const Caller& /*caller*/) {
+  if (!is_scheduler()) return;
   rota_.wake(note_name(news.run), news.run, node_.loop.now());
   changed_.ring();
 }
 
 // A run that opens may have got a note, and one that closes may have a last window.
-void Dean::on_directory() {
-  if (!is_dean()) return;
+void Scheduler::on_directory() {
+  if (!is_scheduler()) return;
   for (const RunId& id : node_.directory.changed_runs()) {
     const std::string note = note_name(id);
     const RunRef run = node_.directory.run(id);
@@ -67,10 +67,10 @@ void Dean::on_directory() {
   changed_.ring();
 }
 
-Task<> Dean::watch_store() {
+Task<> Scheduler::watch_store() {
   for (bool worked = true;;
-       co_await took_office_.until(is_dean() ? node_.loop.now() + kRulePoll : Instant::max())) {
-    if (!is_dean()) continue;
+       co_await took_office_.until(is_scheduler() ? node_.loop.now() + kRulePoll : Instant::max())) {
+    if (!is_scheduler()) continue;
     const bool works = co_await read_notes();
     if (!std::exchange(worked, works) && works) {
       rota_.wake_all(node_.loop.now());
@@ -80,7 +80,7 @@ Task<> Dean::watch_store() {
   }
 }
 
-Task<bool> Dean::read_notes() {
+Task<bool> Scheduler::read_notes() {
   const Result<std::string> change = co_await node_.in_store(Lane::kControl, read_change);
   if (change && !change->empty() && *change != last_change_) {
     last_change_ = *change;
@@ -99,11 +99,11 @@ Task<bool> Dean::read_notes() {
   co_return change.has_value();
 }
 
-Task<> Dean::hand_out() {
+Task<> Scheduler::hand_out() {
   for (;;) {
     const size_t most = std::min(kVisitsForAHelper * node_.directory.ring().size(), kMostVisits);
     const Instant due =
-        is_dean() && rota_.under_way() < most + at_windows_.size() ? rota_.next_due() : Instant::max();
+        is_scheduler() && rota_.under_way() < most + at_windows_.size() ? rota_.next_due() : Instant::max();
     if (due <= node_.loop.now()) {
       scope_.spawn(send(rota_.take()));
     } else {
@@ -112,12 +112,12 @@ Task<> Dean::hand_out() {
   }
 }
 
-// By rendezvous hashing, so that a new dean picks the helper that may be at it already. Each failure picks
-// the next in that order, which ends with the dean itself and those that it stands in for.
-Task<> Dean::send(Rota::Assignment assignment) {
+// By rendezvous hashing, so that a new scheduler picks the helper that may be at it already. Each failure
+// picks the next in that order, which ends with the scheduler itself and those that it stands in for.
+Task<> Scheduler::send(Rota::Assignment assignment) {
   const auto score = [&](const HelperEntry* helper) {
     const Incarnation other = helper->identity.incarnation;
-    return office_.is_self_or_senior(other)
+    return election_.is_self_or_senior(other)
                ? 0
                : checksum(bytes_of(assignment.note), static_cast<uint64_t>(other));
   };
