@@ -6,7 +6,7 @@ import sys
 
 from support.build import ROOT, run_program
 
-PAGES = (ROOT / "docs/bugs.md").read_text() + (ROOT / "docs/known-issues.md").read_text()
+PAGES = (ROOT / "docs/bugs.md").read_text() + (ROOT / "docs/limits.md").read_text()
 TESTS = ROOT / "tests"
 
 
