@@ -11,7 +11,7 @@ from support.build import run_tidepool
 
 
 def options_of_type(pattern):
-    commands = re.findall(r"^  (\w+)  ", run_tidepool("--help").stdout.partition("Subcommands:")[2], re.M)
+    commands = re.findall(r"^  (\w+)  ", run_tidepool("--help").stdout.partition("For users:")[2], re.M)
     return [(command, option) for command in commands
             for option in re.findall(rf"^  (--[\w-]+) {pattern}", run_tidepool(command, "-h").stdout, re.M)]
 

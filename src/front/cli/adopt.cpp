@@ -76,7 +76,8 @@ Action define(CLI::App& app) {
   return [options] { return adopt(*options); };
 }
 
-const Command kCommand("adopt", "Go on, as a new run, with a run whose pool is gone for good", define);
+const Command kCommand(Audience::kOperators, "adopt",
+                       "Go on, as a new run, with a run whose pool is gone for good", define);
 
 }  // namespace
 }  // namespace tp::cli::adopt_command

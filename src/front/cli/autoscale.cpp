@@ -65,7 +65,8 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("autoscale", "Resize a pool with its load, through a scheduler hook", define);
+const Command command(Audience::kOperators, "autoscale",
+                      "Resize a pool with its load, through a scheduler hook", define);
 
 }  // namespace
 }  // namespace tp::cli::autoscale_command

@@ -112,7 +112,8 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("check", "After a job has ended, fail if its steps cannot be published", define);
+const Command command(Audience::kUsers, "check",
+                      "After a job has ended, fail if its steps cannot be published", define);
 
 }  // namespace
 }  // namespace tp::cli::check_command

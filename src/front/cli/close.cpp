@@ -78,7 +78,8 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("close", "End a run: publish its complete steps and take no more blocks", define);
+const Command command(Audience::kUsers, "close",
+                      "End a run: publish its complete steps and take no more blocks", define);
 
 }  // namespace
 }  // namespace tp::cli::close_command

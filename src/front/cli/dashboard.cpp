@@ -28,7 +28,8 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("dashboard", "Serve a read-only web page and Prometheus metrics", define);
+const Command command(Audience::kOperators, "dashboard", "Serve a read-only web page and Prometheus metrics",
+                      define);
 
 }  // namespace
 }  // namespace tp::cli::dashboard_command

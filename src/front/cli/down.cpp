@@ -12,7 +12,7 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("down", "Drain and stop a local pool", define);
+const Command command(Audience::kOperators, "down", "Drain and stop a local pool", define);
 
 }  // namespace
 }  // namespace tp::cli::down_command

@@ -62,7 +62,8 @@ Action define(CLI::App& app) {
   return [options] { return expire(*options).map(print_out); };
 }
 
-const Command kCommand("expire", "Show or set when the pool deletes a run's or a user's steps", define);
+const Command kCommand(Audience::kUsers, "expire",
+                       "Show or set when the pool deletes a run's or a user's steps", define);
 
 }  // namespace
 }  // namespace tp::cli::expire_command

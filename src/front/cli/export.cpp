@@ -128,8 +128,8 @@ Action define(CLI::App& app) {
   return [options] { return export_steps(*options); };
 }
 
-const Command kCommand("export", "Write published steps as netCDF, Zarr or a time series for ParaView",
-                       define);
+const Command kCommand(Audience::kUsers, "export",
+                       "Write published steps as netCDF, Zarr or a time series for ParaView", define);
 
 }  // namespace
 }  // namespace tp::cli::export_command

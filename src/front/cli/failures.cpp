@@ -33,7 +33,8 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("failures", "Change how many failures at once a running pool bears", define);
+const Command command(Audience::kOperators, "failures",
+                      "Change how many failures at once a running pool bears", define);
 
 }  // namespace
 }  // namespace tp::cli::failures_command

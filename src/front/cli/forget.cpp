@@ -23,7 +23,8 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("forget", "Declare that a helper and its disk will not come back", define);
+const Command command(Audience::kOperators, "forget", "Declare that a helper and its disk will not come back",
+                      define);
 
 }  // namespace
 }  // namespace tp::cli::forget_command

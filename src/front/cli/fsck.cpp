@@ -69,7 +69,8 @@ Action define(CLI::App& app) {
   return [options] { return check(*options); };
 }
 
-const Command kCommand("fsck", "Check that a store or a backup reads whole, and name what does not", define);
+const Command kCommand(Audience::kUsers, "fsck",
+                       "Check that a store or a backup reads whole, and name what does not", define);
 
 }  // namespace
 }  // namespace tp::cli::fsck_command

@@ -211,7 +211,8 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("generate", "Run synthetic simulations against a pool, and print their stall", define);
+const Command command(Audience::kTesters, "generate",
+                      "Run synthetic simulations against a pool, and print their stall", define);
 
 }  // namespace
 }  // namespace tp::cli::generate_command

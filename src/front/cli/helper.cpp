@@ -47,7 +47,8 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("helper", "Run one helper in the foreground; SIGTERM drains it", define);
+const Command command(Audience::kOperators, "helper", "Run one helper in the foreground; SIGTERM drains it",
+                      define);
 
 }  // namespace
 }  // namespace tp::cli::helper_command

@@ -102,7 +102,8 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("init", "Write the pool file of a pool on several machines", define);
+const Command command(Audience::kOperators, "init", "Write the pool file of a pool on several machines",
+                      define);
 
 }  // namespace
 }  // namespace tp::cli::init_command

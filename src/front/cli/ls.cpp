@@ -87,7 +87,8 @@ Action define(CLI::App& app) {
   return [=] { return list(*options, json->count() > 0); };
 }
 
-const Command kCommand("ls", "List the simulations in a store, with their runs and published steps", define);
+const Command kCommand(Audience::kUsers, "ls",
+                       "List the simulations in a store, with their runs and published steps", define);
 
 }  // namespace
 }  // namespace tp::cli::ls_command

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 #include <string_view>
 
 #include "front/cli/command.hpp"
@@ -6,6 +7,8 @@
 
 namespace tp::cli {
 namespace {
+
+constexpr std::array kHeadings{"For users", "For operators", "For load tests"};
 
 std::vector<const Command*>& commands() {
   static std::vector<const Command*> all;
@@ -17,10 +20,13 @@ int run(int argc, char** argv) {
                "tidepool");
   app.require_subcommand(0, 1);  // Requiring one would hide that a command was misspelt.
   app.set_version_flag("--version", "tidepool " TIDEPOOL_VERSION);
-  std::ranges::sort(commands(), {}, [](const Command* command) { return std::string_view(command->name); });
+  std::ranges::sort(commands(), {}, [](const Command* command) {
+    return std::pair(command->audience, std::string_view(command->name));
+  });
   std::vector<std::pair<const CLI::App*, Action>> actions;
   for (const Command* command : commands()) {
     CLI::App* options = app.add_subcommand(command->name, command->summary);
+    options->group(kHeadings.at(static_cast<size_t>(command->audience)));
     actions.emplace_back(options, command->define(*options));
     read_numbers_as_decimal(*options);
   }
@@ -41,8 +47,9 @@ int run(int argc, char** argv) {
 
 }  // namespace
 
-Command::Command(const char* name, const char* summary, Action (*define)(CLI::App&)) noexcept
-    : name(name), summary(summary), define(define) {
+Command::Command(Audience audience, const char* name, const char* summary,
+                 Action (*define)(CLI::App&)) noexcept
+    : audience(audience), name(name), summary(summary), define(define) {
   commands().push_back(this);
 }
 

@@ -27,7 +27,8 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command kCommand("migrate", "Upgrade a pool whose helpers ended under an earlier release", define);
+const Command kCommand(Audience::kOperators, "migrate",
+                       "Upgrade a pool whose helpers ended under an earlier release", define);
 
 }  // namespace
 }  // namespace tp::cli::migrate_command

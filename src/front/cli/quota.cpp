@@ -60,7 +60,7 @@ Action define(CLI::App& app) {
   return [options] { return check_user_name(options->user).and_then([&] { return apply(*options); }); };
 }
 
-const Command kCommand("quota", "Show or set how much a user may store", define);
+const Command kCommand(Audience::kOperators, "quota", "Show or set how much a user may store", define);
 
 }  // namespace
 }  // namespace tp::cli::quota_command

@@ -93,7 +93,8 @@ Action define(CLI::App& app) {
   return [options] { return restore_run(*options); };
 }
 
-const Command kCommand("restore", "Check a copy of a run's folder, and make it the run of a name", define);
+const Command kCommand(Audience::kUsers, "restore",
+                       "Check a copy of a run's folder, and make it the run of a name", define);
 
 }  // namespace
 }  // namespace tp::cli::restore_command

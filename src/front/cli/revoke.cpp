@@ -21,7 +21,8 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command kCommand("revoke", "End a user's token, and the connections that it has open", define);
+const Command kCommand(Audience::kOperators, "revoke",
+                       "End a user's token, and the connections that it has open", define);
 
 }  // namespace
 }  // namespace tp::cli::revoke_command

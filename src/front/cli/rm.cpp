@@ -56,7 +56,7 @@ Action define(CLI::App& app) {
   return [options] { return remove(*options).map(print_out); };
 }
 
-const Command kCommand("rm", "Delete a run, or its old steps", define);
+const Command kCommand(Audience::kUsers, "rm", "Delete a run, or its old steps", define);
 
 }  // namespace
 }  // namespace tp::cli::rm_command

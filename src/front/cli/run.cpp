@@ -126,7 +126,8 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("run", "Start a job under a fresh run name, and fail if its steps cannot be published",
+const Command command(Audience::kUsers, "run",
+                      "Start a job under a fresh run name, and fail if its steps cannot be published",
                       define);
 
 }  // namespace

@@ -104,7 +104,8 @@ Action define(CLI::App& app) {
   return [options] { return salvage_run(*options); };
 }
 
-const Command kCommand("salvage", "Write out the saved blocks of steps that were never published", define);
+const Command kCommand(Audience::kUsers, "salvage",
+                       "Write out the saved blocks of steps that were never published", define);
 
 }  // namespace
 }  // namespace tp::cli::salvage_command

@@ -18,7 +18,7 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("scale", "Start or drain a local pool's helpers", define);
+const Command command(Audience::kOperators, "scale", "Start or drain a local pool's helpers", define);
 
 }  // namespace
 }  // namespace tp::cli::scale_command

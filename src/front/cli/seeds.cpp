@@ -59,7 +59,8 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("seeds", "Refresh a pool file's seeds from the running pool", define);
+const Command command(Audience::kOperators, "seeds", "Refresh a pool file's seeds from the running pool",
+                      define);
 
 }  // namespace
 }  // namespace tp::cli::seeds_command

@@ -104,7 +104,8 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command kCommand("shards", "List, add, retire or forget the shards of a store", define);
+const Command kCommand(Audience::kOperators, "shards", "List, add, retire or forget the shards of a store",
+                       define);
 
 }  // namespace
 }  // namespace tp::cli::shards_command

@@ -33,7 +33,8 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command kCommand("share", "Show or change who may read a user's simulations", define);
+const Command kCommand(Audience::kOperators, "share", "Show or change who may read a user's simulations",
+                       define);
 
 }  // namespace
 }  // namespace tp::cli::share_command

@@ -178,7 +178,7 @@ Action define(CLI::App& app) {
   return [options] { return show(*options); };
 }
 
-const Command kCommand("show", "Show a run's fields, and the analysis of one step", define);
+const Command kCommand(Audience::kUsers, "show", "Show a run's fields, and the analysis of one step", define);
 
 }  // namespace
 }  // namespace tp::cli::show_command

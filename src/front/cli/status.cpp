@@ -101,7 +101,8 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("status", "Show the pool's health, helpers, simulations and missing blocks", define);
+const Command command(Audience::kUsers, "status",
+                      "Show the pool's health, helpers, simulations and missing blocks", define);
 
 }  // namespace
 }  // namespace tp::cli::status_command

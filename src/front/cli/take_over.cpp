@@ -52,8 +52,8 @@ Action define(CLI::App& app) {
   return [pool, folder] { return take_over(*pool, *folder); };
 }
 
-const Command kCommand("take-over", "Go on with a pool that has moved, or a store that is new or restored",
-                       define);
+const Command kCommand(Audience::kOperators, "take-over",
+                       "Go on with a pool that has moved, or a store that is new or restored", define);
 
 }  // namespace
 }  // namespace tp::cli::take_over_command

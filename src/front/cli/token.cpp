@@ -54,7 +54,8 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("token", "Issue a pool file that can write only one user's simulations", define);
+const Command command(Audience::kOperators, "token",
+                      "Issue a pool file that can write only one user's simulations", define);
 
 }  // namespace
 }  // namespace tp::cli::token_command

@@ -52,7 +52,7 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("up", "Start or resume a pool on this machine", define);
+const Command command(Audience::kOperators, "up", "Start or resume a pool on this machine", define);
 
 }  // namespace
 }  // namespace tp::cli::up_command

@@ -61,7 +61,8 @@ Action define(CLI::App& app) {
   return [options] { return options->finish ? finish(options->pool) : upgrade_pool(options->pool); };
 }
 
-const Command kCommand("upgrade", "Bring the store, or the pool's level, up to this release", define);
+const Command kCommand(Audience::kOperators, "upgrade",
+                       "Bring the store, or the pool's level, up to this release", define);
 
 }  // namespace
 }  // namespace tp::cli::upgrade_command

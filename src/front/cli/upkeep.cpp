@@ -102,8 +102,8 @@ Action define(CLI::App& app) {
 }
 
 const Command kCommand(
-    "upkeep", "Publish a run's windows and derived fields and expire its steps now, with or without a pool",
-    define);
+    Audience::kOperators, "upkeep",
+    "Publish a run's windows and derived fields and expire its steps now, with or without a pool", define);
 
 }  // namespace
 }  // namespace tp::cli::upkeep_command

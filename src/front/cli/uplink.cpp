@@ -17,7 +17,8 @@ Action define(CLI::App& app) {
   return [arguments] { return run_uplink_process(arguments->pool, from_seconds(arguments->view_delay_s)); };
 }
 
-const Command command("uplink", "Serve as the shared uplink of some generated ranks", define);
+const Command command(Audience::kOperators, "uplink", "Serve as the shared uplink of some generated ranks",
+                      define);
 
 }  // namespace
 }  // namespace tp::cli::uplink_command

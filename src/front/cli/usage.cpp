@@ -35,7 +35,8 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command kCommand("usage", "Show how many runs and bytes each user has in a store", define);
+const Command kCommand(Audience::kUsers, "usage", "Show how many runs and bytes each user has in a store",
+                       define);
 
 }  // namespace
 }  // namespace tp::cli::usage_command

@@ -70,7 +70,8 @@ Action define(CLI::App& app) {
   return [arguments] { return run(*arguments); };
 }
 
-const Command command("verify", "Check the store against a record of `generate`, promise by promise", define);
+const Command command(Audience::kTesters, "verify",
+                      "Check the store against a record of `generate`, promise by promise", define);
 
 }  // namespace
 }  // namespace tp::cli::verify_command
