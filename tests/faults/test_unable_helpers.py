@@ -1,4 +1,4 @@
-"""A helper that has a lease but cannot do its work loses its turn: as a holder, an assembler or the scheduler."""
+"""A helper with a lease that cannot do its work loses its turn: as a holder, an assembler or a scheduler."""
 
 import errno
 import itertools

@@ -52,7 +52,7 @@ def test_a_job_fails_for_unsent_steps_of_a_run_that_has_gone_idle(make_pool, els
     assert_loss(idle_job(make_pool(3, "--idle-time", 2), elsewhere, tmp_path))
 
 
-def test_a_job_fails_for_an_idle_run_s_unsent_steps_beside_a_run_that_it_finds(make_pool, elsewhere, tmp_path):
+def test_a_job_fails_for_unsent_steps_beside_a_run_that_it_finds(make_pool, elsewhere, tmp_path):
     pool = make_pool(3, "--idle-time", 2)
     assert_loss(idle_job(pool, elsewhere, tmp_path, command(pool, "found", "start(); put([0])")))
 

@@ -205,7 +205,7 @@ def test_a_bad_name_is_refused_before_the_job_starts(tmp_path, name):
     ("pbs", {}, ["ENVIRONMENT=BATCH", "PBS_JOBID=2"]),
     ("lsf", {"LSB_JOBID": 1}, ["LSB_JOBID=2"]),
     ("lsf-login", {}, ["LSB_JOBID=2", "LSB_QUEUE=normal"])])
-def test_a_job_that_the_command_has_submitted_gets_a_run_of_its_own(shared_pool, tmp_path, name, before, after):
+def test_a_job_that_the_command_submits_gets_its_own_run(shared_pool, tmp_path, name, before, after):
     launcher = judged(["env", *after, *through_ssh(tmp_path)])
     assert launch(launcher, 2, shared_pool, name, "start(2); put([0], rank)", **before).returncode == 0
     [its_run] = tidepool.results(shared_pool.store).runs(name)

@@ -229,7 +229,7 @@ sim.finish(5)"""))
 
 
 @pytest.mark.parametrize("resent, small", [([3], []), ([2], []), ([1, 3], [4])])
-def test_an_overtaken_connection_may_end_a_step_behind_those_that_it_resends(shared_pool, connection, resent, small):
+def test_an_overtaken_connection_may_end_a_step_behind_its_resends(shared_pool, connection, resent, small):
     name = f"resent-{resent[0]}"
     early, values = connection.open(name, writer=0, writers=1), noise(SEVERAL_PARTS)
     write(early, 0, 0 * ONES)

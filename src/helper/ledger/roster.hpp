@@ -32,7 +32,7 @@ class Roster {
   uint64_t present_ = 0;
   uint64_t visits_ = 0;
   uint32_t seats_ = 0;
-  // Two programs have asked for one seat, so one that cannot count its earlier_programs may be a second too.
+  // Two programs have asked for one seat, so one that cannot count its earlier programs may be a second too.
   bool is_contested_ = false;
   std::map<uint32_t, std::set<uint64_t>> claims_;        // All who have asked for each seat.
   std::map<uint32_t, int> done_;                         // How many visits say so of each seat.

@@ -1,5 +1,6 @@
-// Consecutive steps of a run that one helper publishes side by side. They pass each gate in their order, and
-// once one drops out, so do all behind it. No I/O.
+// Publishing a step takes several round trips to the store, and steps must appear in order. So one helper
+// works on consecutive steps side by side. They pass each gate in their order, and once one drops out, so do
+// all behind it. No I/O.
 #pragma once
 
 #include <array>

@@ -1,5 +1,6 @@
-// Which helpers act as the scheduler. The oldest does. The next oldest, in other failure domains, are its
-// deputies: each acts while no helper before it answers that its work moves. A lease does not show that.
+// Upkeep must go on when its scheduler hangs. The oldest helper is the scheduler. The next oldest, in other
+// failure domains, are its deputies: each acts while no helper before it answers that its work moves. A lease
+// does not show that.
 #pragma once
 
 #include "helper/node/node.hpp"

@@ -1,5 +1,6 @@
-// The pool's scheduler lists the notes, and sends each run's visits to another helper.
-// Two schedulers at once, or none for a while, cost only time.
+// Windows, derived fields and expiry are work on published steps, which no sender asks for. So one helper,
+// the scheduler, lists the store's notes of runs that need such upkeep, and has other helpers visit those
+// runs. Two schedulers at once, or none for a while, cost only time.
 #pragma once
 
 #include "helper/node/node.hpp"

@@ -44,7 +44,7 @@ uint64_t birth_of(uint32_t pid, const std::string& tick) {
   return std::stoull(tick) << kPidBits | pid;
 }
 
-std::vector<ProcessInfo>& forwarding_note() {
+std::vector<ProcessInfo>& inherited() {
   static auto& processes = *new std::vector<ProcessInfo>;  // Exit handlers may need it.
   return processes;
 }
@@ -123,19 +123,19 @@ std::vector<ProcessInfo> lineage() {
                      birth_of(number, fields[kStartTime]), std::stoull(fields[kStack]),
                      (std::stoull(fields[kFlags]) & kForkedWithoutExec) != 0});
     pid = fields[kParent];
-    if (!forwarding_note().empty() && forwarding_note().front().pid == number)
-      found.back().earlier_programs = forwarding_note().front().earlier_programs;
-    if (found.size() > 1 || forwarding_note().empty() || forwarding_note().front().pid == number) continue;
-    found.insert(found.end(), forwarding_note().begin(), forwarding_note().end());
+    if (!inherited().empty() && inherited().front().pid == number)
+      found.back().earlier_programs = inherited().front().earlier_programs;
+    if (found.size() > 1 || inherited().empty() || inherited().front().pid == number) continue;
+    found.insert(found.end(), inherited().begin(), inherited().end());
     break;
   }
   return found;
 }
 
 void pass_on_lineage() {
-  forwarding_note() = lineage();
-  if (!forwarding_note().empty())
-    forwarding_note().front().earlier_programs = count_earlier_programs(forwarding_note().front());
+  inherited() = lineage();
+  if (!inherited().empty())
+    inherited().front().earlier_programs = count_earlier_programs(inherited().front());
 }
 
 std::string control_groups() {
