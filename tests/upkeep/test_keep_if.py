@@ -39,7 +39,7 @@ def put_ramp(step, number):
     ("max(u) > 6", [3, 4]), ("mean(u) <= 3 and not sum(u) == 6", [0, 2]), ("features(u) == 0", [0, 1]),
     ("std(u)**2 > 4 & variance(u) < 12", [2, 3]), ("min(pair[1]) < -25 | max(pair[0]) == 1", [1, 3, 4]),
     ("dt < 0.22 or step % 3 == 0", [0, 3, 4]), ("time == 1", [2]), ("count(u) != 4", []),
-    ("max(u) / mean(u) < 1", [0])])
+    ("max(u) / mean(u) < 1", [0]), ("~(max(u) > 6)", [0, 1, 2])])
 def test_a_condition_means_what_the_manual_says(shared_pool, keep_if, kept):
     assert kept_of(shared_pool, keep_if, keep_if, put_ramp, 5)[0] == kept
 
@@ -63,6 +63,23 @@ def test_a_step_that_is_in_doubt_stays(shared_pool, keep_if):
 def test_a_condition_that_fits_no_whole_step_keeps_all(shared_pool, keep_if, cause):
     kept, printed = kept_of(shared_pool, f"unfit {keep_if}", keep_if, put_ramp, 3)
     assert kept == [0, 1, 2] and cause in printed
+
+
+@pytest.mark.parametrize("keep_if, kept, cause", [
+    ("max(packed) > 3000", [0, 1], "do not apply its scale_factor"),
+    ("max(shifted) > 300", [0, 1], "add_offset"), ("id % 2 == 1", [0, 1], "float64 cannot hold"),
+    ("max(unpacked) > 3000", [1], ""), ("max(plain) > 0", [1], ""),
+    ("count(packed) + count(id) < 2", [], "")])
+def test_a_step_stays_if_its_statistics_are_not_what_readers_see(shared_pool, keep_if, kept, cause):
+    def put(step, number):
+        for name, attributes in [("packed", {"scale_factor": 10.0}), ("shifted", {"add_offset": 273}),
+                                 ("plain", {"scale_factor": 1.0, "add_offset": 0})]:
+            step.put(name, np.array([400 * number], "int16"), attributes=attributes if number == 0 else None)
+        step.put("id", 2**60 + number)
+
+    wishes = {"unpacked": Derived("10 * packed", store=False)}
+    found, printed = kept_of(shared_pool, f"seen {keep_if}", keep_if, put, 2, derive=wishes)
+    assert found == kept and cause in printed
 
 
 def test_a_refined_level_keeps_its_step(shared_pool):
@@ -92,9 +109,11 @@ def test_keep_last_counts_the_steps_that_are_kept(shared_pool):
     ("maxx(u) > 1", "character 1.*statistics are min, max"), ("max(u, u) > 1", "minimum and maximum"),
     ("max(abs(u)) > 1", "derive one"), ("ddx(max(u)) > 1", "derivative"), ("max(u[1]) > 1", "component"),
     ("features(u) > 1", "features_above"), ("max(u) == nan", "compares with nan"), ("1 > 2", "no field"),
+    ("~max(u) > 1", "~ applies only"), ("max(packed) > 1", "do not apply its scale_factor"),
     ("time > 1", "a field too"), ("", "empty"), (True, "must be a text"), ("1+" * 600, "limit is 1000")])
 def test_a_bad_condition_is_refused_at_open(shared_pool, keep_if, cause):
-    fields = {"u": Field((3, 4), "int8", 1), "time": Field((1,), "int8", 1)}
+    fields = {"u": Field((3, 4), "int8", 1), "time": Field((1,), "int8", 1),
+              "packed": Field((4,), "int8", 1, attributes={"scale_factor": 2})}
     with tidepool.connect(shared_pool.file) as client, pytest.raises(tidepool.Invalid, match=cause):
         client.open("bad", fields=fields, derive={"ke": Derived("u**2")}, keep_if=keep_if)
 

@@ -10,7 +10,7 @@ from numpy.testing import assert_array_equal, assert_equal
 
 import tidepool
 from support.bucket import serve_bucket
-from support.build import BUILD, run_tidepool
+from support.build import BUILD, run_program, run_tidepool
 from support.dashboard import running_dashboard
 from support.layout import RunPaths
 from support.processes import wait_until
@@ -131,6 +131,28 @@ def test_a_timeline_has_the_summaries_of_the_run_that_gives_each_step(shared_poo
     assert timeline.summary(10)["u"]["max"] == cells(10).max()
     with pytest.raises(KeyError):
         timeline.summary(41)
+
+
+def test_xarray_and_the_exports_tell_of_a_restart_and_of_changed_units(shared_pool, tmp_path):
+    write(shared_pool, "moved", [10], units="m")
+    write(shared_pool, "moved", [30], run="1", units="cm")
+    for options, flags, words in [({}, [], "moved/1 is a restart"),
+                                  ({"timeline": True}, ["--timeline"], "'u' changes its units at step 30")]:
+        with pytest.warns(Warning, match=words):
+            xarray.open_dataset(f"{shared_pool.store}/moved", engine="tidepool", summaries=True, **options)
+        export = "export", shared_pool.store, "moved", "--summaries", *flags
+        assert words in run_tidepool(*export, "--zarr", tmp_path / f"all{len(flags)}").stderr
+        assert run_tidepool(*export, "--from", 30, "--zarr", tmp_path / f"late{len(flags)}").stderr == ""
+
+
+@pytest.mark.parametrize("language", ["cpp", "fortran"])
+def test_compiled_programs_read_summaries(shared_pool, language):
+    run = write(shared_pool, language)
+    printed = run_program(BUILD / f"bin/summaries_in_{language}", shared_pool.store, language).stdout
+    time, median, series = printed.split(maxsplit=2)
+    assert (float(time), float(median)) == (20.5, run.summary(41)["u"]["quantiles"][0.5])
+    assert json.loads(series)["kept"] == [False, True, False, False]
+    assert json.loads(series)["max"] == [cells(number).max() for number in NUMBERS]
 
 
 def test_usage_counts_them_and_rm_frees_them(pool):

@@ -32,6 +32,15 @@ std::optional<Fact::Kind> statistic_called(const SyntaxNode& node) {
   return static_cast<Fact::Kind>(found - kStatistics.begin());
 }
 
+bool is_truth(const SyntaxNode& node) {
+  return node.kind == NodeKind::kCall && std::ranges::count(kTruths, node.name) > 0;
+}
+
+// `~max(u) > 50` compares 0 or 1 with 50, so it would drop every step.
+bool is_tilde_before_a_number(std::string_view text, const std::vector<SyntaxNode>& nodes, size_t at) {
+  return is_truth(nodes[at]) && text.substr(nodes[at].position).starts_with('~') && !is_truth(nodes[at - 1]);
+}
+
 // What is wrong with a call that is no statistic of a field, if anything.
 std::string problem_of_call(const SyntaxNode& call) {
   if (statistic_called(call)) {
@@ -75,6 +84,8 @@ Result<std::vector<SyntaxNode>> take_facts(std::string_view text, const std::vec
       problem = "features are those of the whole field";
     if (!statistic && is_word(node, "nan"))
       problem = "no number compares with nan, and a step that has one is kept anyway";
+    if (is_tilde_before_a_number(text, nodes, at))
+      problem = "~ applies only to what comes next: write ~(max(u) > 50), or use not";
     if (!problem.empty()) return fail(error_at(text, node.position, problem));
     if (statistic) {
       rest.push_back(note_fact({*statistic, node.name, node.component, node.position}, facts));
@@ -116,7 +127,7 @@ Result<Condition> compile_condition(std::string_view text) {
   if (!nodes) return fail(nodes.error());
   Result<Formula> formula = compile_nodes(text, *nodes);
   if (!formula) return fail(formula.error());
-  if (nodes->back().kind != NodeKind::kCall || std::ranges::count(kTruths, nodes->back().name) == 0)
+  if (!is_truth(nodes->back()))
     return fail(
         error_at(text, text.size(), "this is a number, not a condition: compare it, as in max(u) > 50"));
   condition.formula = std::move(*formula);

@@ -29,6 +29,7 @@ struct Fact {
   size_t position = 0;  // Where the text first has it.
 
   [[nodiscard]] bool is_label() const { return kind >= Kind::kStep; }
+  [[nodiscard]] bool is_of_values() const { return kind <= Kind::kSum || kind == Kind::kScalar; }
 };
 
 struct Condition {

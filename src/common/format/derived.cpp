@@ -196,10 +196,22 @@ std::string problem_of(const expression::Fact& fact, const Declaration& run) {
   if (fact.kind == Kind::kScalar &&
       (is_derived || field.domain().cells() > 1 || (components > 1 && !fact.component)))
     return fmt::format("'{0}' is no single number: name one of its statistics, such as max({0})", field.name);
-  return {};
+  return is_sent && fact.is_of_values() ? problem_of_packing(field) : "";
 }
 
 }  // namespace
+
+std::string problem_of_packing(const FieldSpec& field) {
+  for (const auto& [name, neutral] : {std::pair("scale_factor", 1), {"add_offset", 0}}) {
+    const auto found = field.attributes.find(name);
+    if (found == field.attributes.end() || std::ranges::count(found->second.reals, neutral) > 0 ||
+        std::ranges::count(found->second.integers, neutral) > 0)
+      continue;
+    return fmt::format("the statistics of '{}' do not apply its {}: derive a field for the numbers meant",
+                       field.name, name);
+  }
+  return {};
+}
 
 Result<FittedFormula> fit_formula(const Derivation& derivation, std::span<const FieldSpec> fields) {
   Result<expression::Formula> formula = expression::compile(derivation.expression);

@@ -33,4 +33,8 @@ Result<> normalize_derivations(Declaration& declaration);
 // Likewise, after that: checks `keep_if` as far as the declaration tells the fields.
 Result<> check_condition(const Declaration& declaration);
 
+// A condition on a packed field may mean the numbers that were sent, or those that xarray shows. Empty unless
+// they differ.
+std::string problem_of_packing(const FieldSpec& field);
+
 }  // namespace tp

@@ -54,6 +54,8 @@ Result<> write_summaries(const Options& options, Dataset dataset, NetcdfWriter w
   return write_format(options, dataset, write_netcdf).map([&] {
     fmt::print("Wrote the summaries of {} steps to {}\n", dataset.steps.size(),
                options.zarr + options.netcdf);
+    for (const std::string& note : dataset.left_out) fmt::print(stderr, "{}.\n", note);
+    for (const std::string& remark : dataset.remarks) fmt::print(stderr, "{}.\n", remark);
   });
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/expression/condition.hpp"
+#include "common/format/derived.hpp"
 #include "common/format/text.hpp"
 #include "results/reader/figures.hpp"
 
@@ -11,6 +12,8 @@ namespace tp::upkeep {
 namespace {
 
 using expression::Fact;
+
+constexpr int64_t kMostExact = int64_t{1} << 53;  // Float64 has every integer up to here.
 
 // By level.
 using FieldLevels = std::map<uint32_t, const FieldResult*>;
@@ -58,6 +61,7 @@ class Judge {
   Result<Judgement> judge(const expression::Condition& condition) && {
     for (const Fact& fact : condition.facts) {
       if (const Result<> read = read_field(fact); !read) return fail(read.error());
+      if (doubt_.empty() && fact.is_of_values()) check_values(fact.field);
       if (!doubt_.empty()) return Judgement{true, doubt_};
     }
     // What a refined level shows must not be lost for what a coarse one does.
@@ -84,6 +88,18 @@ class Judge {
     if (derivation == all.end())
       return load(step_, fact.field).map([&](const FieldLevels& found) { take(fact.field, found); });
     return read_derived(*derivation);
+  }
+
+  // Whether a sent field's statistics are the numbers that its user sees.
+  void check_values(const std::string& name) {
+    if (step_.outline().ids_of(name).empty()) return;
+    for (const auto& [level, result] : fields_.at(name)) {
+      const FieldSpec& field = step_.spec(*result);
+      const Stats stats = statistics_of(*result);
+      if (is_integer(field.dtype) && stats.count > 0 && std::max(-stats.min, stats.max) >= double{kMostExact})
+        doubt_ = fmt::format("'{}' has integers that float64 cannot hold", name);
+      if (doubt_.empty()) doubt_ = problem_of_packing(field);
+    }
   }
 
   // An expression can hide a NaN in the fields that it names.
@@ -131,7 +147,6 @@ class Judge {
   [[nodiscard]] double number_on(uint32_t level, const Fact& fact) const {
     if (fact.kind == Fact::Kind::kTime) return step_.manifest().label.time.value_or(NAN);
     if (fact.kind == Fact::Kind::kStep) {
-      constexpr int64_t kMostExact = int64_t{1} << 53;
       const int64_t number = step_.number();
       return number >= -kMostExact && number <= kMostExact ? static_cast<double>(number) : NAN;
     }
@@ -151,9 +166,12 @@ class Judge {
 }  // namespace
 
 Result<Judgement> judge_step(const Step& step, const FindDerived& find_derived) {
+  const Result<Step> described = step.with_attributes();
+  if (!described) return fail(described.error());
   return expression::compile_condition(step.declaration().keep_if)
-      .and_then(
-          [&](const expression::Condition& condition) { return Judge(step, find_derived).judge(condition); });
+      .and_then([&](const expression::Condition& condition) {
+        return Judge(*described, find_derived).judge(condition);
+      });
 }
 
 }  // namespace tp::upkeep

@@ -16,6 +16,7 @@ constexpr std::array kFigureNames{"count",    "min",       "max",       "mean",
 struct FieldFigures {
   std::array<double, kFigureNames.size()> numbers{};  // NaN for what is not known.
   Json plugins;                                       // The results by name.
+  std::string units;
 };
 
 struct SummaryRow {
@@ -25,7 +26,7 @@ struct SummaryRow {
   std::map<std::string, FieldFigures> fields;
 };
 
-FieldFigures figures_of(const FieldResult& field) {
+FieldFigures figures_of(const FieldSpec& spec, const FieldResult& field) {
   const Stats stats = statistics_of(field);
   const auto if_any = [&](double value) { return stats.count > 0 ? value : NAN; };
   const std::optional<uint64_t> features = count_of_features(field);
@@ -33,7 +34,8 @@ FieldFigures figures_of(const FieldResult& field) {
       {static_cast<double>(stats.count), if_any(stats.min), if_any(stats.max), if_any(stats.mean),
        variance(stats), static_cast<double>(stats.nan_count), static_cast<double>(stats.inf_count),
        features ? static_cast<double>(*features) : NAN},
-      Json::object()};
+      Json::object(),
+      spec.units};
   const Json plugins = whole_field_analyses(field).value("plugins", Json::object());
   for (const auto& [name, outcome] : plugins.items()) figures.plugins[name] = outcome.value("result", Json());
   return figures;
@@ -50,7 +52,8 @@ Result<SummaryRow> row_of(const Step& step, const std::vector<std::string>& name
   }
   return step.load(ids).map([&](const std::vector<const FieldResult*>& fields) {
     SummaryRow row{step.number(), step.manifest().label, step.has_values()};
-    for (const FieldResult* field : fields) row.fields[step.spec(*field).name] = figures_of(*field);
+    for (const FieldResult* field : fields)
+      row.fields[step.spec(*field).name] = figures_of(step.spec(*field), *field);
     return row;
   });
 }
@@ -94,6 +97,33 @@ Result<std::vector<Tenure>> chosen_tenures(const Reader& reader, const SeriesCho
     return fail(Code::kInvalid, "ask for one run or for the timeline, not for both");
   if (choice.timeline) return reader.history(choice.name).and_then(tenures_in);
   return reader.run(choice.name, choice.run).map([](const Run& run) { return std::vector{Tenure{run}}; });
+}
+
+// Earlier runs may have nothing left but summaries, so their steps do not tell.
+Result<> note_restart(const Reader& reader, const SeriesChoice& choice, const Run& newest, Dataset& dataset) {
+  if (choice.run || choice.timeline) return {};
+  return reader.history(choice.name).and_then(tenures_in).map([&](const std::vector<Tenure>& tenures) {
+    const auto is_left_out = [&](const Tenure& tenure) {
+      return tenure.run.id() != newest.id() && tenure.has_steps && !tenure.is_superseded(choice.from) &&
+             tenure.first_step <= choice.to;
+    };
+    if (std::ranges::none_of(tenures, is_left_out)) return;
+    dataset.left_out.push_back(fmt::format(
+        "{} is a restart, and leaves out the summaries of earlier runs. For them all, ask for the timeline: "
+        "`export --timeline`, or `timeline=True` in xarray. For one run alone, name it",
+        to_string(newest.id())));
+  });
+}
+
+void note_changed_units(std::span<const SummaryRow> rows, Dataset& dataset) {
+  std::map<std::string, std::set<std::string>> units;
+  for (const SummaryRow& row : rows) {
+    for (const auto& [name, figures] : row.fields) {
+      if (!units[name].insert(figures.units).second || units[name].size() == 1) continue;
+      dataset.remarks.push_back(fmt::format(
+          "'{}' changes its units at step {}, and its figures are not converted", name, row.number));
+    }
+  }
 }
 
 // Only a field that has features gets a track for them.
@@ -159,7 +189,9 @@ Result<Dataset> dataset_of_summaries(const Reader& reader, const SeriesChoice& c
   for (const std::string& field : fields) {
     if (!found.contains(field)) return fail(absent_from_steps(newest, field, {}));
   }
-  return make_dataset_of_tracks(newest, std::move(steps), tracks_of(rows, found));
+  Dataset dataset = make_dataset_of_tracks(newest, std::move(steps), tracks_of(rows, found));
+  note_changed_units(rows, dataset);
+  return note_restart(reader, choice, newest, dataset).map([&] { return std::move(dataset); });
 }
 
 }  // namespace tp
