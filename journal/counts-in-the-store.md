@@ -54,6 +54,7 @@ Let the real store R be replaced by a snapshot S of it. Two things can be lost.
 
 Nor can the pool always report it at once. Let W be the last write, and let S lack only W. W may be an operator's command or another pool's, or its helper may have died before it told anyone. Then every running helper has seen exactly what it would have seen without W.
 So a check can only choose how old S may be before the pool stops using it. For the whole pool that is 10 s, and for a run, one published step.
+A pool with no run in use counts only once an hour, so there it is an hour, and a pool that has drained has no count at all. Such an S lacks no block of that pool, but may lack what an operator or another pool has written.
 
 The default is safe. Within 10 s the helpers have counted in S, so they refuse R when it is back, until `take-over`. The pool deletes nothing in R. A step that is missing reads as damage, and a run whose folder lacks its last published step publishes no further one and takes no new job.
 The exceptions are a step that was already drafted when the store changed, and a shard that goes back by itself: the run then goes on, and the missing files read as damage.

@@ -7,7 +7,10 @@
 **Fix.** At its first start under this release, a helper notes each run that its journals name, and how many steps its ledger had as published. Until it has a count, it takes only a store that has each of those runs with its last published step, or a sign that the earlier pool knew the run to be removed.
 Any other store counts as down until `tidepool take-over`. Folders of release 0.3.0 and earlier, which needed only one of their runs, follow the same rule.
 
-**Cost.** A run whose folder was moved out of the real store around the kill looks just the same, so that upgrade needs `take-over` too. The first start reads the helper's journals twice.
+A first proof said that nothing more can be told, since that release noted no stamp. But the file system has the time at which the helper noted its store, and the store has the birth time of its marker, or in a bucket its `Last-Modified`.
+A marker that is younger than the note is a copy, however complete. So such a store, or one with such a shard, counts as down too. The test is left out if the note is itself younger than its time of change, as when a whole pool is restored.
+
+**Cost.** A run whose folder was moved out of the real store around the kill looks just the same, so that upgrade needs `take-over` too. So does one whose store's clock was further ahead than the store was old when the helper first started. The first start reads the helper's journals twice.
 
 **Tests.** `tests/upgrade/test_older_copies.py`.
 
@@ -18,6 +21,6 @@ Any other store counts as down until `tidepool take-over`. Folders of release 0.
 
 ## What has no fix
 
-A copy that has all of that passes, though it may lack later packs, or runs of which no helper has an entry any more. The folder has no trace of those: release 0.3.1 noted neither the packs that it wrote nor any stamp.
-So it is byte for byte the folder of a pool in which those writes never happened, and which must go on. This is the case of [a store that goes back between two counts](../counts-in-the-store.md#what-has-no-fix), with the same defaults.
+A copy passes if it has all those runs and steps and shows no later birth: a snapshot, one on a file system without birth times, or one that is older than the note. It may lack later packs, or runs of which no helper has an entry any more.
+A pool whose store is the real one must go on, and a snapshot that is made at the instant of the kill gives the same answers. This is the case of [a store that goes back between two counts](../counts-in-the-store.md#what-has-no-fix), with the same defaults.
 A pool that has drained before the upgrade holds no blocks.

@@ -65,7 +65,8 @@ class _Bucket(http.server.BaseHTTPRequestHandler):
         return path.removeprefix("/bucket").removeprefix("/")
 
     def answer(self, status, body=b"", etag='"1"'):
-        head = f"HTTP/1.1 {status} Scripted\r\nETag: {etag}\r\nContent-Length: {len(body)}\r\n\r\n"
+        head = f"HTTP/1.1 {status} Scripted\r\nETag: {etag}\r\nContent-Length: {len(body)}\r\n"
+        head += "".join(f"{name}: {value}\r\n" for name, value in self.server.headers.items()) + "\r\n"
         self.server.before_answer(self.command, self.key())
         self.wfile.write(head.encode() + body)
 
@@ -79,13 +80,14 @@ def serve_bucket(monkeypatch):
     key free, and before it writes. Without the lock, it calls `before_answer(method, key)`.
     A read fails with the status and code that `refusal_of_read(key)` gives, if any. Each request goes to
     the dictionary that `volume(method, key)` gives, which is `objects` unless a test says otherwise.
+    Every answer has its `headers`.
     """
     for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
         monkeypatch.setenv(name, "test")
     monkeypatch.setenv("no_proxy", "127.0.0.1")
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), _Bucket) as server:
         server.objects, server.written, server.lock = {}, [], threading.Condition()
-        server.full, server.between = False, lambda key: None
+        server.full, server.between, server.headers = False, lambda key: None, {}
         server.refuses, server.quota = lambda key: False, None
         server.takes_empty_files, server.before_answer = False, lambda method, key: None
         server.refusal_of_read, server.volume = lambda key: None, lambda method, key: server.objects

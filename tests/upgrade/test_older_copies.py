@@ -1,6 +1,8 @@
 """Helpers of release 0.3.1 were killed, and are upgraded while an older copy is at their store's location."""
 
+import email.utils
 import shutil
+import time
 
 import pytest
 
@@ -19,18 +21,34 @@ def files_in(folder):
 def test_a_folder_of_release_0_3_1_gives_an_older_copy_of_its_store_no_block(tmp_path, monkeypatch, lacks):
     with sites.new_site(tmp_path, "folder", monkeypatch) as (killed, store):
         sites.unpack(killed, store, "68db136-folder-killed")
-        real = shutil.copytree(store.folder, tmp_path / "real")
-        if lacks == "a run":
-            store.remove("declared")
-        else:
-            RunPaths(store.folder, "declared").manifest(runs.PUBLISHED[-1]).unlink()
+        paths = RunPaths(store.folder, "declared")
+        lacking = store.folder / "declared" if lacks == "a run" else paths.manifest(runs.PUBLISHED[-1])
+        away = lacking.rename(tmp_path / "away")
         before = files_in(store.folder)
         killed.start(*SEEDS)
         await_refusal(killed)
         killed.kill()
         assert files_in(store.folder) == before
-        store.load(real)
+        away.rename(lacking)
         killed.start(*SEEDS)
+        go_on(killed)
+
+
+@pytest.mark.parametrize("kind", sites.STORES)
+def test_nor_a_copy_that_a_program_has_made_and_that_has_all_it_knows_of(tmp_path, monkeypatch, kind):
+    with sites.new_site(tmp_path, kind, monkeypatch) as (killed, store):
+        sites.unpack(killed, store, f"68db136-{kind}-killed")
+        if kind == "shards":
+            killed.run("upgrade")
+        if kind == "bucket":
+            store.server.headers["Last-Modified"] = email.utils.formatdate(time.time() + 2, usegmt=True)
+        else:
+            time.sleep(0.05)  # A file system's clock moves in ticks.
+            part = store.folder / "b" if kind == "shards" else store.folder
+            shutil.copytree(part.rename(tmp_path / "real"), part)
+        killed.start(*SEEDS)
+        await_refusal(killed)
+        killed.run("take-over")
         go_on(killed)
 
 

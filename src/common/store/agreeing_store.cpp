@@ -226,6 +226,7 @@ class AgreeingStore final : public Store {
   Result<> sync(const std::string& folder) override { return store_->sync(folder); }
   Result<bool> confirm(const std::string& key) override { return store_->confirm(key); }
   Result<std::optional<int64_t>> server_unix_ms() override { return store_->server_unix_ms(); }
+  Result<std::optional<int64_t>> marker_unix_ms() override { return store_->marker_unix_ms(); }
   [[nodiscard]] size_t calls_at_once() const override { return kCallsAtOnce; }
 
  private:

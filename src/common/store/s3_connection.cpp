@@ -239,7 +239,8 @@ Result<S3Response> S3Connection::exchange(const std::string& endpoint, const S3R
   S3Response response{.etag = header_of(curl, "ETag"),
                       .content_range = header_of(curl, "Content-Range"),
                       .crc32 = header_of(curl, "x-amz-checksum-crc32"),
-                      .date = header_of(curl, "Date")};
+                      .date = header_of(curl, "Date"),
+                      .last_modified = header_of(curl, "Last-Modified")};
   curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &response.status);
   const bool whole = is_whole(transfer, response.status);
   curl_easy_reset(curl);  // Forgets the pointers into this frame, and keeps the connections.

@@ -26,6 +26,7 @@ struct S3Response {
   std::string content_range;
   std::string crc32;
   std::string date;
+  std::string last_modified;
 };
 
 std::string percent_encode(std::string_view text);

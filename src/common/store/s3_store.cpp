@@ -123,16 +123,21 @@ class S3Store final : public Store {
     return shown ? shown : failure("confirm", key, shown.error());
   }
 
-  Result<std::optional<int64_t>> server_unix_ms() override {
-    const auto settles = [](const S3Response& answer) { return settles_read(answer, 0, INT64_MAX); };
-    return send("read", kStoreMarker, {}, settles).map([](const S3Response& response) {
-      const int64_t seconds = curl_getdate(response.date.c_str(), nullptr);
-      return seconds < 0 ? std::nullopt : std::optional(seconds * 1000);
-    });
+  Result<std::optional<int64_t>> server_unix_ms() override { return time_with_marker(&S3Response::date); }
+  Result<std::optional<int64_t>> marker_unix_ms() override {
+    return time_with_marker(&S3Response::last_modified);
   }
 
  private:
   enum class Crc : uint8_t { kUntried, kVerified, kUnsupported };
+
+  Result<std::optional<int64_t>> time_with_marker(std::string S3Response::*header) {
+    const auto settles = [](const S3Response& answer) { return settles_read(answer, 0, INT64_MAX); };
+    return send("read", kStoreMarker, {}, settles).map([header](const S3Response& response) {
+      const int64_t seconds = curl_getdate((response.*header).c_str(), nullptr);
+      return seconds < 0 ? std::nullopt : std::optional(seconds * 1000);
+    });
+  }
 
   [[nodiscard]] std::string url_of(const std::string& key) const {
     return fmt::format("{}{}/{}{}", kS3Scheme, client_.location().bucket, client_.location().prefix, key);

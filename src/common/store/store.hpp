@@ -103,6 +103,8 @@ class Store {
   virtual Result<StoreRoot*> root() { return nullptr; }
   // Of one that is not: its server's time of day, if it tells.
   virtual Result<std::optional<int64_t>> server_unix_ms() { return std::nullopt; }
+  // And when its marker was written, by that clock.
+  virtual Result<std::optional<int64_t>> marker_unix_ms() { return std::nullopt; }
   // How many small calls are worth a thread each.
   [[nodiscard]] virtual size_t calls_at_once() const { return 1; }
 

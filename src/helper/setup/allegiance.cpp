@@ -1,11 +1,13 @@
 #include "helper/setup/allegiance.hpp"
 
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 
 #include "common/store/identity.hpp"
 #include "common/store/keys.hpp"
 #include "common/store/open.hpp"
 #include "helper/setup/earlier_holdings.hpp"
+#include "helper/setup/file_stamp.hpp"
 #include "helper/setup/folder_notes.hpp"
 
 namespace tp {
@@ -100,6 +102,15 @@ Result<std::string> recall_store(const fs::path& folder, const std::string& loca
   if (served && served->location == location) return served->identity;
   return fail(Code::kInvalid, "{} is not the folder of a helper that holds anything for {}", folder.string(),
               location);
+}
+
+std::optional<int64_t> recall_when(const fs::path& folder, const std::string& location) {
+  const fs::path note = folder / ServedStore::kFile;
+  struct stat status {};
+  if (!recall_store(folder, location) || ::stat(note.c_str(), &status) != 0) return std::nullopt;
+  const int64_t written_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+  if (stamp_of(note).value_or(FileStamp()).birth_ns > written_ns) return std::nullopt;
+  return written_ns;
 }
 
 bool serves_a_store(const fs::path& folder) {

@@ -23,6 +23,8 @@ Result<> remember_store(const std::filesystem::path& folder, const std::string& 
 
 // What remember_store() has noted. kInvalid unless that was for a store at this location.
 Result<std::string> recall_store(const std::filesystem::path& folder, const std::string& location);
+// When that was noted, in ns since 1970. Nothing if it was not, or if the note is itself a copy.
+std::optional<int64_t> recall_when(const std::filesystem::path& folder, const std::string& location);
 
 // False only if the folder is known to hold nothing for any store.
 bool serves_a_store(const std::filesystem::path& folder);

@@ -36,11 +36,34 @@ Result<uint64_t> read_count(Store& store, const NotedCount& noted) {
   });
 }
 
+// In ns since 1970, or 0 if its medium does not tell.
+Result<int64_t> birth_of_marker(Store& part) {
+  if (part.root() != nullptr)
+    return stamp_in(part, kStoreMarker).map([](FileStamp stamp) { return stamp.birth_ns; });
+  return part.marker_unix_ms().map([](std::optional<int64_t> ms) { return ms.value_or(0) * 1'000'000; });
+}
+
+// Release 0.3.1 noted its store once it had seen every marker, so one that is younger than the note is a
+// copy.
+Result<bool> is_older_than_its_note(const fs::path& folder, const PoolFile& pool, Store& store) {
+  const std::optional<int64_t> noted_ns = recall_when(folder, pool.store);
+  if (!noted_ns || !has_noted_earlier_runs(folder)) return true;
+  const std::vector<Store*> parts = store.parts();
+  for (Store* part : parts) {
+    const Result<int64_t> birth_ns = birth_of_marker(*part);
+    if (!birth_ns && part == parts.front()) return fail(birth_ns.error());  // A shard may be away.
+    if (birth_ns.value_or(0) > *noted_ns) return false;
+  }
+  return true;
+}
+
 Result<bool> shows_count(const fs::path& folder, const PoolFile& pool, Store& store,
                          const NotedCount& noted) {
   if (noted.count == 0) {
     const Result<bool> has_moved = has_store_moved(folder, pool.store);
-    return has_moved == false ? has_earlier_runs(folder, store) : has_moved.map(std::logical_not());
+    if (has_moved != false) return has_moved.map(std::logical_not());
+    const Result<bool> has_runs = has_earlier_runs(folder, store);
+    return has_runs == true ? is_older_than_its_note(folder, pool, store) : has_runs;
   }
   const Result<uint64_t> count = read_count(store, noted);
   if (!count || *count != noted.count) return count.map([&](uint64_t found) { return found > noted.count; });
@@ -146,8 +169,8 @@ Error older_copy_error(const fs::path& folder, const PoolFile& pool) {
   if (has_noted_earlier_runs(folder)) {
     return {Code::kUnavailable,
             fmt::format(
-                "the store lacks a run or a published step that an earlier release has noted in {}, so it "
-                "may be another or an older copy. Use that release's store, {}",
+                "the store lacks a run or a published step that an earlier release has noted in {}, or was "
+                "made since, so it may be another or an older copy. Use that release's store, {}",
                 folder.string(), kOrElse)};
   }
   return {Code::kUnavailable,
