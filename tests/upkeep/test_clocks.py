@@ -1,5 +1,6 @@
 """No one machine's time of day makes a step expire early, or keeps it."""
 
+import email.utils
 import os
 import time
 from pathlib import Path
@@ -10,6 +11,7 @@ import pytest
 import tidepool
 from faults.conftest import make_drill  # noqa: F401
 from faults.rig.members import FAKETIME
+from support.bucket import serve_bucket
 from support.build import run_program, run_tidepool
 from support.layout import RunPaths
 from support.processes import wait_until
@@ -131,3 +133,16 @@ def test_a_local_pool_that_starts_with_a_wrong_clock_keeps_fresh_steps(make_pool
     [brief] = write(pool, ["brief"], expire_after=2)
     wait_for_steps(brief, [])
     assert kept.steps() == [0]
+
+
+def test_a_bucket_s_clock_keeps_fresh_steps_from_a_wrong_one(make_pool, monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        bucket.headers["Date"] = email.utils.formatdate(usegmt=True)
+        pool = make_pool(3, "--store", bucket.location)
+        with tidepool.connect(pool.file) as client:
+            with client.open("kept", "0", writer=0, writers=1, expire_after=MONTH).step(0) as step:
+                step.put("u", np.ones(4))
+        pool.down()
+        run_tidepool("upkeep", bucket.location, "kept", env=os.environ | dict(
+            LD_PRELOAD=str(FAKETIME), FAKETIME="+365d", FAKETIME_DONT_FAKE_MONOTONIC="1"))
+        assert tidepool.results(bucket.location)["kept"].steps() == [0]

@@ -75,6 +75,14 @@ std::vector<Store*> ForwardingStore::parts() {
 
 Result<StoreRoot*> ForwardingStore::root() { return target().and_then(&Store::root); }
 
+Result<std::optional<int64_t>> ForwardingStore::server_unix_ms() {
+  return target().and_then(&Store::server_unix_ms);
+}
+
+Result<std::optional<int64_t>> ForwardingStore::marker_unix_ms() {
+  return target().and_then(&Store::marker_unix_ms);
+}
+
 size_t ForwardingStore::calls_at_once() const { return target().map(&Store::calls_at_once).value_or(1); }
 
 }  // namespace tp

@@ -26,6 +26,8 @@ class ForwardingStore : public Store {
   Result<Shards*> shards() final;
   std::vector<Store*> parts() override;
   Result<StoreRoot*> root() override;
+  Result<std::optional<int64_t>> server_unix_ms() final;
+  Result<std::optional<int64_t>> marker_unix_ms() final;
   [[nodiscard]] size_t calls_at_once() const final;
 
  private:
