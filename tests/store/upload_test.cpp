@@ -45,7 +45,7 @@ TEST_F(FolderUploads, BecomeTheFileAndAreHiddenUntilThen) {
   EXPECT_THAT(names_in(*store, "run"), IsEmpty());
   fs::create_hard_link(only_file(), scratch / "sent");
   must(put());
-  upload->discard();
+  must(upload->discard());
   EXPECT_TRUE(fs::equivalent(scratch / "sent", scratch / kKey));
   EXPECT_TRUE(text_at(*store, kKey) == join(file).text());
   EXPECT_EQ(must(store->list("run")).size(), 1);
@@ -63,14 +63,14 @@ TEST_F(FolderUploads, OneOfOtherBytesIsNotUsed) {
   must(send_ahead(1));
   const Buffer sent = std::exchange(file.front(), Buffer(std::string(5 << 20, 'c')));
   must(put());
-  upload->discard();
+  must(upload->discard());
   EXPECT_TRUE(text_at(*store, kKey) == join(file).text());
   EXPECT_EQ(must(store->list("run")).size(), 1);
 }
 
 TEST_F(FolderUploads, OneThatIsDiscardedLeavesNothing) {
   must(send_ahead(1));
-  upload->discard();
+  must(upload->discard());
   EXPECT_FALSE(fs::exists(scratch / "run"));
 }
 
@@ -110,7 +110,7 @@ class BucketUploads : public Uploads {
 TEST_F(BucketUploads, SendEachByteOnce) {
   must(send_ahead(1));
   must(put());
-  upload->discard();
+  must(upload->discard());
   EXPECT_THAT(requests(), ElementsAre("POST ?uploads=", "PUT ?partNumber=1&uploadId=i%2Fd 5242880",
                                       "PUT ?partNumber=2&uploadId=i%2Fd 8195", "POST ?uploadId=i%2Fd"));
 }
@@ -118,7 +118,7 @@ TEST_F(BucketUploads, SendEachByteOnce) {
 TEST_F(BucketUploads, APartWhoseCrcIsNotRepeatedFails) {
   verifies = false;
   EXPECT_FALSE(send_ahead(1));
-  upload->discard();
+  must(upload->discard());
   EXPECT_EQ(requests().back(), "DELETE ?uploadId=i%2Fd");
 }
 

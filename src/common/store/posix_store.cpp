@@ -151,9 +151,11 @@ class FolderUpload final : public Upload {
 
   [[nodiscard]] uint64_t least_growth() const override { return kMinDirectBytes; }
 
-  void discard() override {
+  // A file that cannot be removed goes when its step is tidied.
+  Result<> discard() override {
     if (!is_handed_over_ && ::unlinkat(folder_.number(), begun_.name.c_str(), 0) == 0)
       remove_empty_folders(root_, folder_key_);
+    return {};
   }
 
  private:

@@ -71,12 +71,13 @@ Result<std::string> S3Upload::complete(const Buffers& contents) {
       });
 }
 
-void S3Upload::discard() {
-  if (id_.empty()) return;
+Result<> S3Upload::discard() {
+  if (id_.empty()) return {};
   const auto is_gone = [](const S3Response& response) {
     return is_removed(response) || error_code_of(response) == "NoSuchUpload";
   };
-  std::ignore = client_->send({"DELETE", target_ + "?uploadId=" + std::exchange(id_, "")}, is_gone);
+  return client_->send({"DELETE", target_ + "?uploadId=" + id_}, is_gone)
+      .map([this](const S3Response& /*gone*/) { id_.clear(); });
 }
 
 }  // namespace tp

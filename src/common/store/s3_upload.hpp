@@ -17,7 +17,7 @@ class S3Upload final : public Upload {
   Result<> send(const Buffers& start);
   // Sends the rest, and makes the object visible. Gives its ETag.
   Result<std::string> complete(const Buffers& contents);
-  void discard() override;
+  Result<> discard() override;
 
  private:
   Result<> begin();

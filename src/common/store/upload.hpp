@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/base/buffer.hpp"
+#include "common/base/result.hpp"
 
 namespace tp {
 
@@ -23,8 +24,9 @@ class Upload {
   Upload& operator=(const Upload&) = delete;
   virtual ~Upload() = default;
 
-  // Takes it out of the store, unless it has become the file. It blocks. Call it last, in any case.
-  virtual void discard() = 0;
+  // Takes it out of the store, unless it has become the file. It blocks. Call it last, in any case, and again
+  // if it fails.
+  virtual Result<> discard() = 0;
 
   // What the next call must add at least, to be taken and to be worth its cost.
   [[nodiscard]] virtual uint64_t least_growth() const { return kLeastUploadBytes; }

@@ -10,6 +10,9 @@ namespace {
 // A shorter burst has little to gain, and each section costs a request or a sync.
 constexpr Duration kShortestBurst = 500ms;
 constexpr Duration kRestAfterAFailure = 30s;
+// Between tries to abort an upload. The pause doubles, so they go on for about a day and a half.
+constexpr Duration kFirstAbortPause = 2s;
+constexpr Duration kLongestAbortPause = 24h;
 
 uint64_t packed_bytes(std::span<const HeldRef> records) {
   uint64_t bytes = 0;
@@ -143,8 +146,16 @@ void HeadStarts::give_up(const StepName& step) {
     begun.mapped().start.way->given_up = Abandonment::Why::kNeedless;
 }
 
+// Most uploads are given up because their store fails, and no listing shows them to whoever tidies the step.
 Task<> HeadStarts::discard(Open open) {
-  std::ignore = co_await node_.in_store(Lane::kBulk, discard_pack_start, open.way);
+  for (Duration pause = kFirstAbortPause;; pause *= 2) {
+    const Result<> discarded = co_await node_.in_store(Lane::kBulk, discard_pack_start, open.way);
+    if (discarded || pause > kLongestAbortPause) co_return;
+    if (pause == kFirstAbortPause)
+      spdlog::info("cannot abort an upload, and will try again: {}", discarded.error().message);
+    open.duty.reset();
+    co_await sleep(node_.loop, pause);
+  }
 }
 
 }  // namespace tp

@@ -29,8 +29,8 @@ Result<uint64_t> send_pack_start(Store& store, const StepName& step, const PackS
 
 Result<> discard_pack_start(Store& /*store*/, const std::shared_ptr<PackUpload>& way) {
   const std::lock_guard lock(way->mutex);
-  if (const std::unique_ptr<Upload> upload = std::move(way->upload)) upload->discard();
-  return {};
+  if (!way->upload) return {};
+  return way->upload->discard().map([&] { way->upload.reset(); });
 }
 
 Result<PackWord> put_pack_file(const PackStart& start, std::span<const Record> records,

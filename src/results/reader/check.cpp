@@ -101,7 +101,15 @@ Result<> check_saved_blocks(const Run& run, const LedgerSnapshot& snapshot) {
   for (const auto& [index, saved] : *steps) {
     const Result<UnpublishedStep> step = examine_step(run, index, saved);
     if (!step) return fail(step.error());
-    if (std::ranges::any_of(step->saved, [](const SalvageableBlock& block) { return block.copies.empty(); }))
+    // What `salvage` gets out of a damaged pack may be of no use to a pool.
+    const auto is_damaged = [&](const RecordSource& copy) {
+      const std::string key = layout::step_file(run.id(), step->index, copy.record.file);
+      return std::ranges::count(step->damaged_packs, key) > 0;
+    };
+    const auto is_lacking = [&](const SalvageableBlock& one) {
+      return std::ranges::all_of(one.copies, is_damaged);
+    };
+    if (std::ranges::any_of(step->saved, is_lacking))
       return fail(Code::kCorrupt, "it lacks saved blocks of step {}, which is not published", step->number);
   }
   return {};

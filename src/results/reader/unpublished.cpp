@@ -14,12 +14,32 @@ Result<Stripe> read_stripe(const Run& run, StepIndex index, const std::string& f
   return run.store().read_all(layout::step_file(run.id(), index, file)).and_then(decode_stripe);
 }
 
-Result<> add_pack(const Run& run, StepIndex index, const std::string& file, Sources& sources) {
-  return read_pack_index(run.store(), layout::step_file(run.id(), index, file))
-      .map([&](const std::vector<PackEntry>& entries) {
-        for (const PackEntry& entry : entries)
-          sources.emplace(entry.header.slot, RecordSource{{file, entry}});
-      });
+// The entries of the sections before the first whose index is damaged or cut off.
+std::vector<PackEntry> entries_before_damage(const Buffer& pack) {
+  const auto from = [&](uint64_t offset) { return pack.span().subspan(std::min(offset, pack.size())); };
+  uint64_t damaged_at = 0;
+  std::ignore = walk_pack_index([&](uint64_t offset) {
+    damaged_at = offset;
+    return from(offset);
+  });
+  const Buffer last_section = join(encode_pack({}));
+  const auto mended = [&](uint64_t at) { return at == damaged_at ? last_section.span() : from(at); };
+  return walk_pack_index(mended).value_or(std::vector<PackEntry>());
+}
+
+// A damaged pack gives an error, and still adds what it can.
+Result<> add_pack(const Run& run, StepIndex index, const StoreEntry& file, Sources& sources) {
+  const std::string key = layout::step_file(run.id(), index, file.name);
+  Result<std::vector<PackEntry>> entries = read_pack_index(run.store(), key);
+  bool is_whole = entries.has_value();
+  if (!entries && entries.error().code == Code::kCorrupt)
+    entries = run.store().read_all(key).map(entries_before_damage);
+  if (!entries) return fail(entries.error());
+  for (const PackEntry& entry : *entries) {
+    sources.emplace(entry.header.slot, RecordSource{{file.name, entry}});
+    is_whole = is_whole && entry.fits_in(file.size);
+  }
+  return is_whole ? Result<>() : fail(Code::kCorrupt, "{} is damaged", key);
 }
 
 // The same values may have been encoded otherwise by another sender.
@@ -67,7 +87,7 @@ Result<Sources> find_records(const Run& run, UnpublishedStep& step) {
   for (const bool of_packs : {true, false}) {
     for (const StoreEntry& file : *files) {
       if (!file.is_file_ending(of_packs ? layout::kPackSuffix : layout::kStripeSuffix)) continue;
-      const Result<> added = of_packs ? add_pack(run, step.index, file.name, sources)
+      const Result<> added = of_packs ? add_pack(run, step.index, file, sources)
                                       : add_stripe(run, step.index, file.name, parities, sources);
       if (!added && !is_damage(added.error())) return fail(added.error());
       if (!added) step.damaged_packs.push_back(layout::step_file(run.id(), step.index, file.name));
