@@ -1,6 +1,7 @@
 """`tidepool restore`: a copy of a run's folder becomes the run of a name, under a new uid."""
 
 import itertools
+import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -265,3 +266,12 @@ def test_restores_that_lose_a_race_leave_no_copy(pool, backup):
             assert 0 in [end.returncode for end in ends]
     assert list(pool.store.glob("jet/r/*/declaration")) == [RunPaths(pool.store, "jet", "r").declaration]
     assert values(pool) == {number: [10 + number] * 2 for number in range(4)}
+
+
+def test_ls_gives_a_restored_run_and_the_one_it_replaced_their_own_bytes(pool, backup):
+    pool.run("restore", "jet", "--from", backup)
+    listed = {run["run"]: run["stored_bytes"] for run in json.loads(pool.run("ls", "--json").stdout)}
+    [former] = set(listed) - {"r"}
+    assert listed[former] > listed["r"] > 0
+    usage = json.loads(pool.run("usage", "--json").stdout)
+    assert sum(listed.values()) == usage["users"]["(pool)"]["stored_bytes"]

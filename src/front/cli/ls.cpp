@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "common/format/layout.hpp"
 #include "common/usage/store_usage.hpp"
 #include "front/cli/results_options.hpp"
 #include "front/cli/table.hpp"
@@ -21,11 +22,14 @@ Result<> list_simulation(const Reader& reader, const std::string& name, Listing&
   if (!runs) return fail(runs.error());
   const Result<SimulationUsage> usage = measure_simulation(reader.store(), name, {});
   if (!usage) return fail(usage.error());
+  SimulationUsage by_folder;  // Several runs may have had one name.
+  for (const auto& [key, run] : *usage) by_folder[layout::run_folder(without_uid_in_name(run->id))] = run;
   for (const Run& run : *runs) {
     const std::string user = shown_user(run.info().owner);
-    const uint64_t bytes = usage->contains(run.id().run) ? usage->at(run.id().run)->bytes : 0;
-    if (usage->contains(run.id().run) && !usage->at(run.id().run)->shard_away.empty())
-      listing.shard_away = usage->at(run.id().run)->shard_away;
+    const auto own = by_folder.find(layout::run_folder(without_uid_in_name(run.id())));
+    const uint64_t bytes = own != by_folder.end() ? own->second->bytes : 0;
+    if (own != by_folder.end() && !own->second->shard_away.empty())
+      listing.shard_away = own->second->shard_away;
     const Result<RunState> state = run.state();
     if (!state) return fail(state.error());
     const Result<std::vector<int64_t>> steps = run.steps();
