@@ -85,6 +85,17 @@ def test_the_stores_answer_reaches_the_rank_and_its_user_alone(make_site, connec
         assert os.strerror(error) in alert_with(site, "unable to write to the store")
 
 
+def test_the_stores_answer_about_one_users_pack_is_kept_from_another(make_site, connect):
+    site = make_site(3, options=["--staging-limit", str(16 * MIB)])
+    anns = Noise(connect(site.token("ann")), 1, 512 * KIB, name="patent")
+    bobs = Noise(connect(site.token("bob")), 1, 512 * KIB)
+    site.break_store(Call.WRITE, "/*/steps/", error=errno.EROFS)
+    send_until_refused(anns, "/patent/")
+    step = send_until_refused(bobs, "the store fails")
+    for _ in range(5):
+        assert bobs.is_refused(step, 0, "the store fails", 0) and "patent" not in tidepool.last_error()
+
+
 @pytest.mark.parametrize("cause", ["ranks_link", "helpers_links"])
 def test_the_side_whose_link_is_full_is_named(make_drill, cause):
     site = make_drill(3, namespaces=True).site

@@ -70,8 +70,8 @@ class Depot {
   [[nodiscard]] bool takes_late(const StepName& step) const;
   // Empty unless store_failing().
   [[nodiscard]] Trouble why_not_stored() const;
-  // For when it is full(), or has no room for one user.
-  [[nodiscard]] Trouble why_no_room() const;
+  // For when it is full(), or has no room for one user. It is worded for that user, or else for operators.
+  [[nodiscard]] Trouble why_no_room(const std::string& user = {}) const;
   [[nodiscard]] const ShardLog& shard_log() const { return shard_log_; }
   [[nodiscard]] bool store_failing() const { return write_back_.store_failing(); }
   [[nodiscard]] bool store_is_down() const { return write_back_.is_stuck() && !write_back_.store_full(); }

@@ -12,10 +12,13 @@ Trouble Depot::why_not_stored() const {
 }
 
 // What the store does not take fills both the limit and the disk, so the store's own answer comes first.
-Trouble Depot::why_no_room() const {
+Trouble Depot::why_no_room(const std::string& user) const {
   if (const Trouble store = why_not_stored(); !store.empty()) {
     const char* const state = store.cause == WaitCause::kStoreFull ? "is full" : "fails";
-    return {store.cause, fmt::format("the store {}: {}", state, store.words)};
+    // The answer names a pack, and so its simulation and run.
+    const bool is_anothers = !user.empty() && user != write_back_.refused_user();
+    const std::string words = is_anothers ? "the operator's `status` has its answer" : store.words;
+    return {store.cause, fmt::format("the store {}: {}", state, words)};
   }
   if (write_back_.is_stuck() && held_bytes() > 0)
     return {WaitCause::kStoreSlow, "the store does not answer its writes"};

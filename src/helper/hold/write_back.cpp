@@ -344,6 +344,7 @@ void WriteBack::note_outcome(const StepName& step, const Result<>& written, bool
   if (!store_error_ && !(lacks_room && store_full()))
     spdlog::warn("cannot write to the store: {}", written.error().message);
   store_error_ = written.error();
+  refused_user_ = node_.directory.owner_of(step.run);
   if (awaited || !lacks_room) ++failures_;  // An awaited pack may get the room that another does not.
   node_.count("pack_write_failed");
   room_.note_backlog();

@@ -50,6 +50,7 @@ class WriteBack {
   // What senders have chosen this helper to pack, and is in no pack yet.
   [[nodiscard]] std::map<RunId, WaitingBytes> to_pack() const;
   [[nodiscard]] const std::optional<Error>& store_error() const { return store_error_; }
+  [[nodiscard]] const std::string& refused_user() const { return refused_user_; }
   [[nodiscard]] const StoreRoom& room() const { return room_; }
   [[nodiscard]] ShardWatch& shards() { return shards_; }
   [[nodiscard]] StoreRoom& room() { return room_; }
@@ -124,6 +125,7 @@ class WriteBack {
   std::set<StepName> lacking_room_;     // Those of them whose last write found no space.
   std::set<StepName> lacking_ballast_;  // Those whose last write has waited for it.
   std::optional<Error> store_error_;    // Of the last write.
+  std::string refused_user_;            // Whose pack that was.
   int writes_ = 0;                      // In progress.
   int puts_ = 0;                        // Those of them that have got as far as the store.
   uint64_t puts_ended_ = 0;

@@ -101,8 +101,8 @@ Result<> Intake::check_staging(const std::string& user, const RunId& run, uint64
                                bool is_copy) {
   const Holdings& holdings = depot_.holdings();
   const uint64_t owed = is_copy ? 0 : holdings.owed_room();
-  const auto no_room = [this](std::string_view whose) {
-    const Trouble why = depot_.why_no_room();
+  const auto no_room = [&](std::string_view whose) {
+    const Trouble why = depot_.why_no_room(node_.directory.owner_of(run));
     return fail(
         {Code::kUnavailable, fmt::format("staging space is full{}: {}", whose, why.words), why.cause});
   };
