@@ -207,6 +207,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [A second check against the promises](second-check.md)
 - [The last check against the promises](final-check.md)
 - [A check of whole steps, two failures, quotas and ADIOS2](third-check.md)
+- [A check that can be repeated: ill shards, bursts, backup and restore](fourth-check.md)
 - [The code against what it relies on](dependency-check.md)
 - [Leads on writers, connectors and exports](leads-writers-and-readers.md)
 - [Reading the project as a newcomer](newcomer-check.md)
