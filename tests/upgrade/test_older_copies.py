@@ -35,7 +35,7 @@ def test_a_folder_of_release_0_3_1_gives_an_older_copy_of_its_store_no_block(tmp
 
 
 @pytest.mark.parametrize("kind", sites.STORES)
-def test_nor_a_copy_that_a_program_has_made_and_that_has_all_it_knows_of(tmp_path, monkeypatch, kind):
+def test_a_folder_of_release_0_3_1_refuses_a_whole_copy_that_a_program_made(tmp_path, monkeypatch, kind):
     with sites.new_site(tmp_path, kind, monkeypatch) as (killed, store):
         sites.unpack(killed, store, f"68db136-{kind}-killed")
         if kind == "shards":
