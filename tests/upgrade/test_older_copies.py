@@ -52,7 +52,7 @@ def test_a_folder_of_release_0_3_1_refuses_a_whole_copy_that_a_program_made(tmp_
         go_on(killed)
 
 
-def test_it_goes_on_without_a_run_that_was_moved_away_once_the_store_is_taken_over(tmp_path, monkeypatch):
+def test_a_folder_of_0_3_1_goes_on_without_a_moved_run_after_a_take_over(tmp_path, monkeypatch):
     with sites.new_site(tmp_path, "folder", monkeypatch) as (killed, store):
         sites.unpack(killed, store, "68db136-folder-killed")
         store.remove("declared")
