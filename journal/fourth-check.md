@@ -31,19 +31,20 @@ Each whole check forges its first record in 18 ways, such as one cell at 1.5 tim
 
 ## Results
 
-Three or four drills shared four cores with other people's work. In the last check those cores were 0 to 3% idle, so its times say little about the product.
+Three or four drills shared four cores with other people's work. In the last two checks those cores were 0 to 3% idle, so their times say little about the product.
 
 | Commit | Drills | Answers | Steps compared | Faults | Of those, lost disks | Resizes | Lost, wrong or stuck |
 |---|---|--:|--:|--:|--:|--:|--:|
 | Shortly before the next | 12, of 20 to 90 s | 41,335 | 3,847 | 444 | 20 | 156 | 0 |
 | eacef813 | 7, of 90 s | 36,642 | 3,298 | 375 | 15 | 123 | 0 |
+| 24a2a561 | 6, of 75 s | 25,500 | 2,330 | 252 | 11 | 85 | 0 |
 
-88 sends ended IN_DOUBT. Each was in a drill with more faults than the pool bears, or was a resend of an old block while the store was ill, which the manual allows. Two backlogs stood still for 13 and 16 s.
+115 sends ended IN_DOUBT. Each was in a drill with more faults than the pool bears, or was a resend of an old block while the store was ill, which the manual allows. Three backlogs stood still for 13 to 16 s.
 
 **Late BUSY.** Twice, three or four sends of one rank got BUSY after 2.3 to 3.0 s. Both ranks had `encode="auto"` and were in a burst, on a very busy machine.
 The guess is that the thread which shrinks blocks, at idle priority, lost its core while it held a lock. 5,000 sends beside spinning processes did not show it again, so that is unproved.
 
-**Stalls.** In one drill with `--failures 2` on MinIO, 30 blocks waited 2 to 4.6 s. The first came as two helpers were killed, three drained and a shard was down. Those faults alone, under a light load, stalled no send for over 0.16 s in 23 trials, of which 11 were on MinIO.
+**Stalls.** In one drill with `--failures 2` on MinIO, 30 blocks waited 2 to 4.6 s. The first came as two helpers were killed, three drained and a shard was down. Those faults alone, under a light load, stalled no send for over 0.16 s in 23 trials, of which 11 were on MinIO. In the last check, three blocks of that drill waited 2.1 s.
 
 **Backlogs on MinIO.** After the store's faults, the waiting steps took up to 49 s to be published, against 3 s in folders. That is like the [earlier lead](bugs/leads-of-a-check-under-load.md).
 Part of the cause is the number of requests. A run of 150 steps of 12 tiny blocks on six helpers made 46 for each step, of which 9 were listings. With MinIO down while they were sent, it made 62 and 15.
