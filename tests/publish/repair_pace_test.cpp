@@ -185,6 +185,45 @@ TEST(Repair, HelpersSayHowMuchIsExposedAndSinceWhenUntilItIsProtected) {
   for (const size_t number : pool.running()) EXPECT_EQ(pool.holders[number].depot.exposure().bytes, 0);
 }
 
+// Each of the two lost helpers held 4 MB, which is a second of a link.
+TEST(Repair, OnSlowLinksNoSoundHelperIsTakenForMissing) {
+  constexpr size_t kBytes = 250'000;
+  constexpr size_t kStripes = 18;
+  HolderPool pool("abcdefghi");
+  pool.set_failures(2);
+  pool.hang_store();
+  std::vector<size_t> order = pool.running();
+  for (size_t i = 0; i < kStripes; ++i) {
+    std::ranges::rotate(order, order.begin() + 1);
+    const std::vector<size_t> of_records(order.begin(), order.begin() + 6);
+    pool.save_stripe_on(of_records, {order[6], order[7]}, kBytes);
+  }
+  for (Holder& holder : pool.holders) holder.site.link_bytes_per_second = 4e6;
+  pool.destroy(0);
+  pool.destroy(4);
+  pool.wait(2s + 3 * 2s);
+  EXPECT_EQ(pool.count("stripes_held"), 2 * kStripes);  // A stripe is copied only if it seems beyond repair.
+  pool.destroy(1);
+  pool.destroy(5);
+  EXPECT_THAT(pool.lost(), IsEmpty());
+}
+
+TEST(Repair, TwoLostRecordsOfAStripeAreRebuiltFromOneReadOfTheOthers) {
+  HolderPool pool("abcdefghi");
+  pool.set_failures(2);
+  pool.hang_store();
+  pool.save_stripe_on({0, 1, 2, 3, 4, 5}, {6, 7}, 40'000);
+  for (const size_t number : {0, 1}) {
+    pool.destroy(number);
+    pool.end_lease(number);  // So that both losses are known at once.
+  }
+  pool.wait(900ms);
+  EXPECT_EQ(pool.count("record_rebuilt"), 2);
+  EXPECT_EQ(pool.count("sibling_fetched"), 4);
+  EXPECT_EQ(pool.count("parity_fetched"), 1);
+  for (const Slot slot : {0, 1}) EXPECT_EQ(pool.domains_with(slot).size(), 3);
+}
+
 // The first helper held what a link copies in 1.5 s, so the second may go 2 s and three times that later.
 size_t lost_to_a_second_loss_in_a_burst(bool is_pressed) {
   constexpr size_t kBytes = 20'000;

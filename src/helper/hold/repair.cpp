@@ -6,6 +6,8 @@ namespace tp {
 namespace {
 
 constexpr size_t kLeastJobs = 3;  // Under way: one to be read, one to be sent and one to be synced.
+constexpr uint64_t kJobsInAWindow = 8;
+constexpr uint64_t kLargestJobBytes = uint64_t{4} << 20;
 constexpr Duration kLongestCopyPause = 1s;
 constexpr Duration kLongestRebuildPause = 5s;  // Any news of the stripe's holders ends it.
 constexpr Duration kWorthALogLine = 1s;
@@ -14,6 +16,10 @@ constexpr Duration kWorthALogLine = 1s;
 
 bool Repair::Flow::has_room(Instant now) {
   return bytes < most_bytes && (jobs < kLeastJobs || bytes < window.limit(now));
+}
+
+uint64_t Repair::Flow::bytes_of_a_job(Instant now) {
+  return std::clamp(window.limit(now) / kJobsInAWindow, kPieceBytes / 2, kLargestJobBytes);
 }
 
 Repair::Repair(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence, Watchlist& watchlist,
@@ -54,7 +60,8 @@ Task<> Repair::run() {
 void Repair::make_plan() {
   const Instant exposed_since = plan_.exposure.since;
   const std::set<StepName>& listed = watchlist_.steps();
-  plan_ = planner_.plan(node_.draining() ? holdings_.steps() : std::vector(listed.begin(), listed.end()));
+  plan_ = planner_.plan(node_.draining() ? holdings_.steps() : std::vector(listed.begin(), listed.end()),
+                        urgent_.bytes_of_a_job(node_.loop.now()));
   plan_.has_more |= node_.draining();
   for (const HeldRef& held : std::exchange(plan_.to_write, {})) watchlist_.write_after_all(held);
   planned_ = node_.loop.now();

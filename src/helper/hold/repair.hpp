@@ -26,14 +26,16 @@ class Repair {
   [[nodiscard]] uint32_t bears() const { return static_cast<uint32_t>(plan_.bears); }
 
  private:
-  // Jobs under way. The window grows for as long as more of them get more done.
+  // Jobs under way. Too many would fill a slow link until sound helpers seem silent, whose records would then
+  // be repaired too. So the window begins small, and grows for as long as more jobs get more done.
   struct Flow {
     uint64_t most_bytes = 0;
-    Window window{uint64_t{16} << 20};
+    Window window{kPieceBytes};
     uint64_t bytes = 0;
     size_t jobs = 0;
 
     [[nodiscard]] bool has_room(Instant now);
+    [[nodiscard]] uint64_t bytes_of_a_job(Instant now);
   };
 
   Task<> run();

@@ -5,17 +5,16 @@
 namespace tp {
 namespace {
 
-constexpr uint64_t kJobBytes = uint64_t{4} << 20;  // It takes nothing further once it has so many.
 constexpr Duration kAnothersTurn = 1s;
 constexpr Duration kCopysTurn = kSendersTurn + kAnothersTurn;  // Then the store may be quicker.
 
 // The step's last job of that kind, or a new one. A stripe is copied by itself.
-RepairJob& job_for(std::deque<RepairJob>& jobs, Remedy remedy, const StepName& step, const Attempts& attempts,
-                   bool is_anothers = false, const Holders& partners = {}) {
+RepairJob& job_for(std::deque<RepairJob>& jobs, uint64_t job_bytes, Remedy remedy, const StepName& step,
+                   const Attempts& attempts, bool is_anothers = false, const Holders& partners = {}) {
   const bool is_retry = attempts.failures > 0;
   for (auto job = jobs.rbegin(); remedy != Remedy::kCopyStripe && job != jobs.rend(); ++job) {
     const bool is_alike = job->remedy == remedy && job->partners == partners;
-    if (job->step != step || (is_alike && job->memory >= kJobBytes)) break;
+    if (job->step != step || (is_alike && job->memory >= job_bytes)) break;
     if (is_alike && job->is_retry == is_retry && job->is_anothers == is_anothers) return *job;
   }
   return jobs.emplace_back(RepairJob{remedy, step, is_retry, is_anothers, partners});
@@ -25,8 +24,8 @@ RepairJob& job_for(std::deque<RepairJob>& jobs, Remedy remedy, const StepName& s
 
 // The store takes the oldest steps first, so repair takes the newest, and little is done twice. Likewise
 // it begins at the other end with what is another helper's to repair.
-RepairPlan RepairPlanner::plan(std::span<const StepName> steps) {
-  RepairPlan plan{.bears = node_.directory.failures(), .has_more = !steps.empty()};
+RepairPlan RepairPlanner::plan(std::span<const StepName> steps, uint64_t job_bytes) {
+  RepairPlan plan{.job_bytes = job_bytes, .bears = node_.directory.failures(), .has_more = !steps.empty()};
   for (const auto& [step, stripes] : stripes_.by_step()) {
     for (const StripeRef& stripe : stripes) add_stripe(plan, stripe);
   }
@@ -78,7 +77,8 @@ void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
   if (!wanted.empty() && !resends_.awaits_a_record(stripe) && stripe->rebuilding.may_begin(now) &&
       holdings_.recovered() && !holdings_.disk_full() &&
       (!is_anothers || now - stripe->lacks_since >= kAnothersTurn)) {
-    RepairJob& job = job_for(plan.urgent, Remedy::kRebuild, stripe->step, stripe->rebuilding, is_anothers);
+    RepairJob& job =
+        job_for(plan.urgent, plan.job_bytes, Remedy::kRebuild, stripe->step, stripe->rebuilding, is_anothers);
     job.stripes.push_back(stripe);
     job.memory +=
         stripe->size * (wanted.size() + 1 + fellows.size());  // With a parity, or one of the others.
@@ -86,7 +86,7 @@ void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
   if (cover.lack != Cover::Lack::kNothing && stripe->copying.may_begin(now) &&
       has_helpers_besides(cover.partners)) {
     RepairJob& job = job_for(cover.lack == Cover::Lack::kDomain ? plan.spreading : plan.urgent,
-                             Remedy::kCopyStripe, stripe->step, stripe->copying);
+                             plan.job_bytes, Remedy::kCopyStripe, stripe->step, stripe->copying);
     job.stripes.push_back(stripe);
     job.memory += stripe->size;
   }
@@ -123,8 +123,8 @@ void RepairPlanner::add_record(RepairPlan& plan, const HeldRef& held) {
   if (is_anothers && now - held->lacks_since < kAnothersTurn) return;
   if (!held->copying.may_begin(now) || !has_helpers_besides(cover.partners)) return;
   const Remedy remedy = lacks_a_copy ? Remedy::kCopy : spreads ? Remedy::kSpread : Remedy::kPassOn;
-  RepairJob& job = job_for(spreads ? plan.spreading : plan.urgent, remedy, held->step, held->copying,
-                           is_anothers, cover.partners);
+  RepairJob& job = job_for(spreads ? plan.spreading : plan.urgent, plan.job_bytes, remedy, held->step,
+                           held->copying, is_anothers, cover.partners);
   job.records.push_back(held);
   job.memory += held->memory;
 }
@@ -134,8 +134,8 @@ void RepairPlanner::pass_on(RepairPlan& plan, const HeldRef& held, bool lacks_a_
   if (!held->copying.may_begin(node_.loop.now()) || !has_helpers_besides({})) return;
   const std::optional<PassingOn::Order> order = passing_on_.order_for(*held);
   if (!order) return;
-  RepairJob& job = job_for(plan.urgent, lacks_a_copy ? Remedy::kCopy : Remedy::kPassOn, held->step,
-                           held->copying, order->is_again || held->is_in_a_pack, order->partners);
+  RepairJob& job = job_for(plan.urgent, plan.job_bytes, lacks_a_copy ? Remedy::kCopy : Remedy::kPassOn,
+                           held->step, held->copying, order->is_again || held->is_in_a_pack, order->partners);
   job.records.push_back(held);
   job.memory += held->memory;
 }

@@ -38,6 +38,7 @@ struct Exposed {
 };
 
 struct RepairPlan {
+  uint64_t job_bytes = 0;  // A job takes nothing further once it has so many.
   std::deque<RepairJob> urgent;
   std::deque<RepairJob> spreading;  // Apart, so that nothing urgent waits for a domain that takes no copies.
   std::vector<HeldRef> to_write;    // They have waited for a copy in vain.
@@ -61,7 +62,7 @@ class RepairPlanner {
 
   // For all stripes, and the records of `steps`, which are in order. It notes in each since when it has been
   // exposed.
-  RepairPlan plan(std::span<const StepName> steps);
+  RepairPlan plan(std::span<const StepName> steps, uint64_t job_bytes);
   // By copies of the record. It lacks nothing while it has a parity for each failure instead.
   [[nodiscard]] Cover cover_of(const Held& held);
   // By the stripe's own copies, which it needs only if it is stuck, or another helper must rebuild it.

@@ -12,6 +12,15 @@ bool is_in_doubt(const HeldStripe::Member& member) {
   return !member.is_safe() && (member.awaited || member.is_missing());
 }
 
+// No more than a stripe can have parities.
+std::vector<size_t> first_and_missing(const HeldStripe& stripe, std::span<const size_t> positions) {
+  std::vector<size_t> chosen{positions.front()};
+  for (const size_t position : positions.subspan(1)) {
+    if (chosen.size() < kMaxStripeRows && stripe.members[position].is_missing()) chosen.push_back(position);
+  }
+  return chosen;
+}
+
 }  // namespace
 
 // A record whose holder is in doubt is rebuilt before its holder is tried, since that may take a whole wait.
@@ -19,14 +28,18 @@ Task<std::vector<Obtained>> Sources::obtain(StripeRef stripe, std::vector<size_t
   const bool parities_suffice = std::cmp_less_equal(std::ranges::count_if(stripe->members, is_in_doubt),
                                                     1 + fellows_of(*stripe).size());
   std::vector<Obtained> obtained;
-  for (const size_t position : wanted) {
+  std::map<size_t, Record> rebuilt;
+  for (size_t next = 0; next < wanted.size(); ++next) {
+    const size_t position = wanted[next];
     const HeldStripe::Member member = stripe->members[position];
     const bool rebuilds_first = parities_suffice && is_in_doubt(member);
     for (const bool rebuilds : {rebuilds_first, !rebuilds_first}) {
       Result<Obtained> one;
       if (rebuilds) {
-        Result<Record> record = co_await rebuild(stripe, position);
-        one = record.map([](const Record& whole) { return Obtained{whole, std::nullopt}; });
+        if (!rebuilt.contains(position))
+          rebuilt = co_await rebuild(stripe, first_and_missing(*stripe, std::span(wanted).subspan(next)));
+        if (!rebuilt.contains(position)) continue;
+        one = Obtained{rebuilt.at(position), std::nullopt};
       } else {
         one = co_await fetch(stripe->step, member);
       }
@@ -141,44 +154,54 @@ Task<Result<Stripe>> Sources::other_parity(StripeRef held) {
 }
 
 // Each fellow's parity stands in for one more record: one that cannot be had, or else one that is in doubt.
-Task<Result<Record>> Sources::rebuild(StripeRef held, size_t lost) {
-  const Error too_few{Code::kUnavailable, "too much of the stripe is out of reach"};
+Task<std::map<size_t, Record>> Sources::rebuild(StripeRef held, std::vector<size_t> lost) {
+  std::map<size_t, Record> records;
   const std::vector<Identity> fellows = fellows_of(*held);
   std::vector<size_t> sound;
   std::vector<size_t> doubtful;
   for (size_t i = 0; i < held->members.size(); ++i) {
-    if (i != lost && !is_out_of_reach(held->step, held->members[i]))
+    if (i != lost.front() && !is_out_of_reach(held->step, held->members[i]))
       (is_in_doubt(held->members[i]) ? doubtful : sound).push_back(i);
   }
   auto spare = std::ssize(sound) + std::ssize(doubtful) + std::ssize(fellows) + 1 - std::ssize(held->members);
-  if (spare < 0) co_return fail(too_few);
+  if (spare < 0) co_return records;
   Result<Stripe> stripe = co_await stripes_.load(held);
-  if (!stripe) co_return fail(stripe.error());
-  Rebuilding rebuilding(*stripe, lost, 1 + fellows.size());
+  if (!stripe) co_return records;
+  std::vector<Rebuilding> rebuildings;
+  rebuildings.reserve(lost.size());
+  for (const size_t position : lost) rebuildings.emplace_back(*stripe, position, 1 + fellows.size());
   stripe->parity = {};
   const auto add_bodies = [&](const std::vector<size_t>& positions) -> Task<> {
     for (const size_t position : positions) {
-      if (spare < 0 || rebuilding.has_enough()) break;
+      if (spare < 0 || rebuildings.front().has_enough()) break;
       const Result<Buffers> body = co_await body_of(held->step, held->members[position]);
-      if (body) rebuilding.add(position, *body);
-      if (!body) --spare;
+      if (!body) {
+        --spare;
+        continue;
+      }
+      for (Rebuilding& rebuilding : rebuildings) rebuilding.add(position, *body);
     }
   };
   co_await add_bodies(sound);
   for (const Identity& fellow : fellows) {
-    if (spare < 0 || rebuilding.has_enough()) break;
+    if (spare < 0 || rebuildings.front().has_enough()) break;
     const FetchRecord request{fellow.id, held->step, {}, held->hash};
     const Result<Buffer> answer = co_await ask(fellow, request, held->size);
     const Result<Stripe> other = answer.and_then(decode_stripe);
-    if (other) rebuilding.add_parity(*other);
-    if (other) node_.count("parity_fetched");
-    if (!other) --spare;
+    if (!other) {
+      --spare;
+      continue;
+    }
+    for (Rebuilding& rebuilding : rebuildings) rebuilding.add_parity(*other);
+    node_.count("parity_fetched");
   }
   co_await add_bodies(doubtful);
-  if (!rebuilding.has_enough()) co_return fail(too_few);
-  Result<Record> record = rebuilding.finish();
-  if (!record) spdlog::error("a stripe of {} does not match its records", to_string(held->step.run));
-  co_return record;
+  for (size_t i = 0; i < lost.size() && rebuildings[i].has_enough(); ++i) {
+    Result<Record> record = rebuildings[i].finish();
+    if (record) records.emplace(lost[i], std::move(*record));
+    if (!record) spdlog::error("a stripe of {} does not match its records", to_string(held->step.run));
+  }
+  co_return records;
 }
 
 }  // namespace tp

@@ -38,7 +38,8 @@ class Sources {
   Task<Result<Obtained>> fetch_from(Identity holder, StepName step, HeldStripe::Member member);
   Task<Result<Buffer>> ask(Identity holder, FetchRecord request, uint64_t size);
   Task<Result<Buffers>> body_of(StepName step, HeldStripe::Member member);
-  Task<Result<Record>> rebuild(StripeRef held, size_t lost);
+  // The records at these positions: the first, and those of the others that the same reads give.
+  Task<std::map<size_t, Record>> rebuild(StripeRef held, std::vector<size_t> lost);
 
   Node& node_;
   Holdings& holdings_;
