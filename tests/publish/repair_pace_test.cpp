@@ -224,6 +224,27 @@ TEST(Repair, TwoLostRecordsOfAStripeAreRebuiltFromOneReadOfTheOthers) {
   for (const Slot slot : {0, 1}) EXPECT_EQ(pool.domains_with(slot).size(), 3);
 }
 
+// Blocks that are sent twice may make a second stripe, in another order. Helper 4 has a parity of each.
+TEST(Repair, ParitiesOfTwoStripesOfOneRecordDoNotAddUp) {
+  constexpr size_t kBytes = 1000;
+  HolderPool pool("abcdefgh");
+  pool.set_failures(2);
+  pool.hang_store();
+  pool.save_stripe_on({0, 1}, {3, 4}, kBytes);
+  Stripe second = decode_stripe(pool.holders[3].disk.image().begin()->second.bytes).value();
+  std::ranges::reverse(second.members);
+  Parities parities(kBytes, 2);
+  for (const Slot slot : {0, 1}) parities.add(1 - slot, pool.record(slot).body);
+  for (second.row = 0; second.row < 2; ++second.row) {
+    second.parity = parities.row(second.row);
+    pool.holders[4 + second.row].depot.hold(second, [](const Result<>& synced) { EXPECT_TRUE(synced); });
+  }
+  pool.wait(5s);
+  pool.destroy(4);
+  pool.wait(2s);
+  for (const Slot slot : {0, 1}) EXPECT_GE(pool.domains_with(slot).size(), 3) << slot;
+}
+
 // The first helper held what a link copies in 1.5 s, so the second may go 2 s and three times that later.
 size_t lost_to_a_second_loss_in_a_burst(bool is_pressed) {
   constexpr size_t kBytes = 20'000;

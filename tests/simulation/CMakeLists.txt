@@ -63,7 +63,8 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
                          LABELS unit TIMEOUT ${hang_s} PASS_REGULAR_EXPRESSION "FAILED (${checks}):")
   endfunction()
   expect_first_failure(peak_unkept "stall_is_under_two_seconds|one_fault_leaves_no_doubt" --seeds 24 --peak-unkept)
-  expect_first_failure(slow_repair_for_two repair_ends_in_time --seeds 600 --resends --failures 2)
+  add_test(NAME simulation.resends_for_two COMMAND simulate --seeds 40 --jobs ${jobs} --resends --failures 2)
+  set_tests_properties(simulation.resends_for_two PROPERTIES LABELS unit TIMEOUT ${hang_s})
   # Without the slow start of private uplinks, one seed in three would end in doubt.
   add_test(NAME simulation.slow_start COMMAND simulate --seeds 20 --jobs ${jobs} --jam)
   set_tests_properties(simulation.slow_start PROPERTIES LABELS unit TIMEOUT ${hang_s})

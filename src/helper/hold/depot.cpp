@@ -229,6 +229,8 @@ void Depot::on_still_holding(const StillHolding& question, const Caller& caller)
     if (question.from != node_.self.incarnation) {
       held->add_parity(question.from, row);
       if (held->partners_with_copies().empty()) holdings_.count_as(*held, Holding::kStriped);
+      for (const Held::Asker& earlier : held->askers)
+        held->is_in_several_stripes |= earlier.helper != Incarnation{} && earlier.stripe != stripe;
       held->askers.at(row) = {question.from, stripe};
     }
     const Held::Asker& other = held->askers.at(1 - row);

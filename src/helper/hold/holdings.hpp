@@ -58,7 +58,8 @@ struct Held {
   };
   // By row, the holder of a parity that has last asked after it, also if that has a copy too.
   std::array<Asker, kMaxStripeRows> askers;
-  bool doubts_partners = false;  // They are to be asked: it has only heard of one, or has lost one.
+  bool is_in_several_stripes = false;  // As a block that was sent twice may be.
+  bool doubts_partners = false;        // They are to be asked: it has only heard of one, or has lost one.
   // A stripe that has lost its copy of this record counts on those that are left, so no other parity may
   // replace them. The last one could be on the disk of another of its records.
   bool stays_copied = false;

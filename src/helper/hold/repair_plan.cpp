@@ -154,12 +154,16 @@ void RepairPlanner::note_exposure(RepairPlan& plan, Instant& since, uint64_t byt
   plan.exposure.since = std::min(plan.exposure.since, since);
 }
 
+// Parities of different stripes do not add up, and after a loss only such may be left.
 size_t RepairPlanner::parities_of(const Held& held) {
   std::set<uint32_t> rows;
+  bool has_lost_one = false;
   for (const auto& [holder, row] : held.parities) {
-    if (presence_.is_there(holder) != false) rows.insert(row);
+    const bool is_lost = presence_.is_there(holder) == false;
+    has_lost_one |= is_lost;
+    if (!is_lost) rows.insert(row);
   }
-  return rows.size();
+  return has_lost_one && held.is_in_several_stripes ? std::min<size_t>(rows.size(), 1) : rows.size();
 }
 
 Cover RepairPlanner::cover_of(const Held& held) { return cover_without(held, {}); }
