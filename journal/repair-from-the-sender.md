@@ -68,5 +68,4 @@ No send ended in doubt, and no answer took over 1.4 s. The late pause added 4.0 
 The holders then repair at full speed, as before.
 
 They could yield instead. To add under 2 s they would have to wait for about twice the time of a link, and then repair at the roofline. A third of the links, which is the least that P1 allows, would still add 2.4 s.
-Both need the link's rate, and a repair that is near its roofline. With `--failures 2` it is far from that. In `--resends`, on links of 4 MB/s, it outlasted P1's time in 12 seeds of 160 with senders that keep nothing, and in 3 of 160 with this design.
-With one failure no seed of 660 did. The cause was not traced. One trace showed a helper that took a sound one for missing, and repair's least window of 16 MiB is seconds of such a link.
+Both need the link's rate, and a repair that is near its roofline. It is not, and with `--failures 2` it [once outlasted P1's time](bugs/repair-filled-slow-links.md).

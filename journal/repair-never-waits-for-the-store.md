@@ -21,7 +21,7 @@ or writes 1.9, and copied 1.7 GB with three `dd` in 1.5 s. The helpers need 2.1 
 |---|---|
 | Give each stripe a clock of its own, as records had | Not built. It ends the reported case, and leaves three judges, and a slow store 0.5 s worse than a dead one |
 | One plan from who holds what and who is there; the store only races with it | Chosen |
-| A fixed 16 MiB under way, as before | Enough for this disk, but a constant fitted to it. It is now the floor of the senders' window rule |
+| A fixed 16 MiB under way, as before | Enough for this disk, but a constant fitted to it. It became the floor of the senders' window rule, which was [too much for slow links](bugs/repair-filled-slow-links.md) |
 | Up to 96 MiB under way | No quicker: 1.6 s against 1.6 for 1.7 GB, with 100 MB more memory a helper and six times the page faults. The cap is 48 MiB |
 | Copies to the first three free helpers, as for new blocks | On six simulated disks of 20 MB/s, 6 of 240 records were left at 1.3 times the roofline. With the least loaded of 24, none |
 | Keep a stored record on its disk until its whole stripe is stored | Not built: it holds staging space in every burst. Such a stripe is copied instead |
