@@ -5,17 +5,20 @@ the run has the same faults: a resize, a preemption, a slow shard and a silent o
 with the second, since the first fills the runs up to their limit of steps.
 """
 
+import collections
 import concurrent.futures
+import json
+import math
 import re
 import statistics
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
-from harness.load import Report
 from harness.script import sleep_until
-from harness.service import adopted_service
+from harness.service import RunFailed, adopted_service
 from support.s3 import MINIO, NOT_INSTALLED
 
 from suite.machines import Cluster
@@ -57,7 +60,7 @@ class Day:
     def cap_shards(self) -> None:
         sample = self.start_job("sample", 1, steps=10)
         start_bursts([sample])
-        bytes_a_period = reports_of([sample])[0]["compressed_bytes"] / 10 * sum(JOBS)
+        bytes_a_period = statistics.fmean(reports_of([sample])[0]["stored_bytes"]) * sum(JOBS)
         for shard in self.shards:
             shard.cap(bytes_a_period * 8 / 1e6 / PERIOD_S / LOAD / SHARDS)
 
@@ -96,36 +99,71 @@ class Day:
             samples.append(self.sample())
         return {key: statistics.fmean(sample[key] for sample in samples) for key in samples[0]}
 
-    def play(self) -> list[Figures]:
+    def link_bytes(self) -> tuple[int, int]:
+        """Into the shards and out of them, headers included."""
+        return (sum(shard.received_bytes() for shard in self.shards),
+                sum(shard.machine.sent_bytes() for shard in self.shards))
+
+    def play(self) -> Iterator[Figures]:
+        """Yields each tenth's figures as it ends. A time counts in the tenth in which it ended."""
         self.cap_shards()
         jobs = [self.start_job(f"job{number}", ranks, STEPS) for number, ranks in enumerate(JOBS)]
         start = start_bursts(jobs)
-        tenths = []
+        capacity = sum(shard.mbit_s for shard in self.shards) * 1e6 / 8 * TENTH * PERIOD_S
+        unpublished = unread = 0
+        before = self.link_bytes()
         with concurrent.futures.ThreadPoolExecutor() as threads:
             for tenth in range(10):
                 began = start + tenth * TENTH * PERIOD_S
                 disturbing = threads.submit(self.disturb, tenth, began)
-                tenths.append(self.watch(began))
+                sizes = self.watch(began)
                 disturbing.result()
-        reports = reports_of(jobs)
-        return [{**figures, "stall_p99_s": percentile_99(reports, "stalls", tenth),
-                 "read_p99_s": percentile_99(reports, "due_to_read", tenth)}
-                for tenth, figures in enumerate(tenths)]
+                sleep_until(began + TENTH * PERIOD_S)
+                events, now = events_of(jobs), self.link_bytes()
+                unpublished += TENTH * len(jobs) - len(events["due_to_visible"])
+                unread += len(events["due_to_visible"]) - len(events["due_to_read"]) - len(events["expired"])
+                yield {**sizes, "stall_p99_s": percentile_99(events["stalls"]),
+                       "visible_p99_s": percentile_99(events["due_to_visible"]),
+                       "read_p99_s": percentile_99(events["due_to_read"]),
+                       "unpublished": unpublished, "unread": unread, "expired": len(events["expired"]),
+                       "links_in": (now[0] - before[0]) / capacity,
+                       "links_out": (now[1] - before[1]) / capacity,
+                       "links_read": sum(events["stored_bytes"]) / capacity}
+                before = now
+        reports_of(jobs)  # The steps that are left are checked too.
 
 
-def percentile_99(reports: list[Report], key: str, tenth: int) -> float:
-    times = [seconds for report in reports for seconds in report[key][tenth * TENTH:][:TENTH]]
-    return float(statistics.quantiles(times, n=100)[-1])
+def events_of(jobs: list[subprocess.Popen[str]]) -> dict[str, list[float]]:
+    """Since the last call."""
+    events = collections.defaultdict(list)
+    for job in jobs:
+        if job.poll() is not None or not job.stdout:
+            raise RunFailed("a job has failed")
+        print(file=job.stdin, flush=True)
+        for kind, values in json.loads(job.stdout.readline()).items():
+            events[kind] += values
+    return events
+
+
+def percentile_99(times: list[float]) -> float:
+    return statistics.quantiles(times, n=100, method="inclusive")[-1] if len(times) > 1 else math.inf
 
 
 def soak(setting: Setting) -> Figures:
-    """Prints each tenth's figures."""
+    """Prints each tenth's figures. A backlog shows as steps that are unpublished, unread or expired unread.
+
+    The figures of links are shares of the shards' capacity: all that went in, all that came out, and the
+    stored bytes of the steps that were read.
+    """
     if not MINIO:
         raise Unavailable(NOT_INSTALLED)
+    tenths = []
     with s3_keys(), setting.folder() as folder, adopted_service(setting.tidepool, folder / "pool") as pool:
-        tenths = Day(setting, Cluster(setting, pool, LINK_MBIT_S, 1), MINIO).play()
-    for number, figures in enumerate(tenths, 1):
-        print(f"  {number:>2}", *(f"{key}={value:.4g}" for key, value in figures.items()), file=sys.stderr)
+        for figures in Day(setting, Cluster(setting, pool, LINK_MBIT_S, 1), MINIO).play():
+            tenths.append(figures)
+            print(f"  {len(tenths):>2}", *(f"{key}={value:.4g}" for key, value in figures.items()),
+                  file=sys.stderr, flush=True)
     growth = {f"{key}_growth": tenths[-1][key] / tenths[1][key]
               for key in ("stall_p99_s", "memory_mb", "threads", "files")}
-    return {**tenths[-1], **growth, "targets_missed": sum(ratio > MOST_GROWTH for ratio in growth.values())}
+    return {**tenths[-1], "expired": sum(figures["expired"] for figures in tenths), **growth,
+            "targets_missed": sum(ratio > MOST_GROWTH for ratio in growth.values())}
