@@ -135,7 +135,7 @@ class Day:
 
 def events_of(jobs: list[subprocess.Popen[str]]) -> dict[str, list[float]]:
     """Since the last call."""
-    events = collections.defaultdict(list)
+    events: dict[str, list[float]] = collections.defaultdict(list)
     for job in jobs:
         if job.poll() is not None or not job.stdout:
             raise RunFailed("a job has failed")
