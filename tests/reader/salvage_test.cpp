@@ -4,6 +4,7 @@
 
 #include "common/format/stripe.hpp"
 #include "fixture.hpp"
+#include "results/reader/check.hpp"
 #include "results/reader/describe.hpp"
 
 namespace tp::testing {
@@ -132,6 +133,32 @@ TEST_F(Salvage, RebuildsABlockFromItsStripe) {
   EXPECT_THAT(salvage_run().value().steps.at(0).lost, IsEmpty());
   EXPECT_TRUE(holds("step-10/f/block-0.npy", saved[0], 1));
   EXPECT_TRUE(holds("step-10/f/block-2.npy", saved[2], 3));
+}
+
+TEST_F(Salvage, TwoCutPacksOfOneStripeDoNotVouchForEachOther) {
+  const std::vector<Record> saved{writer.record(1, 0, 1), writer.record(1, 1, 2)};
+  Stripe stripe{writer.id()};
+  Parities parity(std::max(saved[0].header.body_size(), saved[1].header.body_size()), 1);
+  for (const Record& record : saved) {
+    stripe.members.push_back({record.header, record.header.slot + 1U, record.header.slot + 1U});
+    parity.add(record.header.slot, record.body);
+  }
+  stripe.parity = parity.row(0);
+  writer.put(layout::step_file(writer.id(), 1, "a.stripe"), encode_stripe(stripe));
+  writer.pack("b.pack", {saved[0]});
+  writer.pack("c.pack", {saved[1]});
+  writer.snapshot(1, 1, saved);
+  const auto check_after_cutting = [&](const std::string& file) {
+    const std::string key = layout::step_file(writer.id(), 1, file);
+    std::string bytes(store->read_all(key)->text());
+    bytes.pop_back();
+    writer.put(key, {Buffer(bytes)});
+    return check_saved_blocks(*reader.run("sim"), read_newest_snapshot(*store, writer.id())->snapshot);
+  };
+  EXPECT_TRUE(check_after_cutting("b.pack"));
+  const Result<> checked = check_after_cutting("c.pack");
+  ASSERT_FALSE(checked);
+  EXPECT_THAT(checked.error().message, HasSubstr("lacks saved blocks"));
 }
 
 TEST_F(Salvage, IgnoresARecordThatDoesNotFitTheDeclaration) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <mutex>
+#include <ranges>
 
 #include "common/format/layout.hpp"
 #include "common/store/chunk_reads.hpp"
@@ -102,9 +103,13 @@ Result<> check_saved_blocks(const Run& run, const LedgerSnapshot& snapshot) {
     const Result<UnpublishedStep> step = examine_step(run, index, saved);
     if (!step) return fail(step.error());
     // What `salvage` gets out of a damaged pack may be of no use to a pool.
-    const auto is_damaged = [&](const RecordSource& copy) {
-      const std::string key = layout::step_file(run.id(), step->index, copy.record.file);
+    const auto is_in_damaged_file = [&](const PackedRecord& record) {
+      const std::string key = layout::step_file(run.id(), step->index, record.file);
       return std::ranges::count(step->damaged_packs, key) > 0;
+    };
+    const auto is_damaged = [&](const RecordSource& copy) {
+      return is_in_damaged_file(copy.record) ||
+             std::ranges::any_of(copy.siblings | std::views::values, is_in_damaged_file);
     };
     const auto is_lacking = [&](const SalvageableBlock& one) {
       return std::ranges::all_of(one.copies, is_damaged);
