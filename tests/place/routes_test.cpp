@@ -46,6 +46,27 @@ TEST_F(Routing, ACopyGoesToTheLeastLoadedHelperOfAnotherDomain) {
   EXPECT_EQ(choose({{"0", 0}}), "1");
 }
 
+TEST_F(Routing, ADomainWithAQuarterOfItsHelpersLateIsUsedOnlyWhileTheOthersAreBusy) {
+  routes.adopt(pool_of(24, 3));
+  run.blocks = 24 * kBlocksForAHelper;
+  for (int helper = 2; helper < 24; helper += 3) routes.note_begun(std::to_string(helper), 100);
+  routes.note_failed("1", kNow);
+  EXPECT_EQ(std::stoi(choose({{"0", 0}})) % 3, 1);
+  routes.note_failed("4", kNow);
+  EXPECT_EQ(std::stoi(choose({{"0", 0}})) % 3, 2);
+  for (int helper = 2; helper < 24; helper += 3) routes.note_busy(std::to_string(helper), kNow + 1s);
+  EXPECT_EQ(std::stoi(choose({{"0", 0}})) % 3, 1);
+}
+
+TEST_F(Routing, SlowDomainsNarrowAStripeToFourRecordsForAWhile) {
+  routes.adopt(pool_of(32, 8));
+  for (uint32_t domain = 0; domain < 8; ++domain) {
+    EXPECT_EQ(routes.stripe_width(kNow), 6 - std::min(domain, 2U));
+    routes.note_failed(std::to_string(domain), kNow);
+  }
+  EXPECT_EQ(routes.stripe_width(kNow + kMemory), 6);
+}
+
 TEST_F(Routing, TheSameDomainComesBeforeARestingHelperAndThatBeforeNone) {
   for (const char* helper : {"1", "3"}) routes.note_failed(helper, kNow);
   EXPECT_EQ(choose({{"0", 0}}), "2");

@@ -105,6 +105,23 @@ TEST_F(Stripes, OneThatNeedsEveryDomainDoesNotWaitForAHungDisk) {
   EXPECT_EQ(placed(), 3);
 }
 
+TEST_F(Stripes, OneWhoseLastRecordIsLateStillGetsItsParity) {
+  for (uint32_t helper = 0; helper < 8; ++helper) {  // In such an overload, nobody is late.
+    for (const auto wait : {Routes::Wait::kBytes, Routes::Wait::kArrival})
+      routes.note_wait(wait, std::to_string(helper), kStagedLasts, loop.now());
+  }
+  for (int i = 0; i < 2; ++i) submit(100);
+  waitlist.pump();
+  ASSERT_EQ(offers.size(), 2);
+  loop.run_for(kLeastLate / 2);
+  answer(offers[served++]);
+  routes.note_wait(Routes::Wait::kBytes, offers.front().to, kStagedLasts, loop.now());
+  loop.run_for(kStagedLasts + kQueueSlack);
+  ASSERT_EQ(offers.size(), 2);
+  serve();
+  EXPECT_THAT(parities, ElementsAre(Slots{0, 1}));
+}
+
 TEST_F(Stripes, ASenderWithAStaleViewLearnsOfTwoFailuresFromAReceipt) {
   failures = 2;
   submit(1);

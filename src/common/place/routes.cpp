@@ -9,6 +9,8 @@ namespace tp {
 namespace {
 
 constexpr int kTripsOfAVote = 3;  // To the helper, and from there to a member, at worst on a new link.
+// Slow domains narrow a stripe no further. If all are slow, that adds only 7% to the bytes.
+constexpr size_t kLeastWidthForSpeed = 4;
 
 uint64_t hash_of(const ViewEntry& helper, uint64_t seed) { return checksum(bytes_of(helper.address), seed); }
 
@@ -76,7 +78,7 @@ std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
   enum Tier : uint8_t { kOtherDomain, kSameDomain, kResting };
   struct Best {
     const ViewEntry* helper = nullptr;
-    std::tuple<Instant, uint64_t, Duration> load;
+    std::tuple<Instant, bool, uint64_t, Duration> load;
     size_t seen = 0;
     size_t free = 0;
   };
@@ -97,8 +99,8 @@ std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
     ++tier.seen;
     if (!rests && state.busy_until <= now) ++tier.free;
     const Instant turn = tried.contains(helper.address) ? Instant::max() : Instant();
-    const std::tuple load{rests ? turn : std::max(state.busy_until, now + bearable_wait), state.bytes,
-                          state.time_given};
+    const std::tuple load{rests ? turn : std::max(state.busy_until, now + bearable_wait),
+                          is_slow(helper.domain, now), state.bytes, state.time_given};
     if (tier.helper == nullptr || load < tier.load)
       std::tie(tier.helper, tier.load) = std::pair(&helper, load);
     if (best[kOtherDomain].free == width) break;
@@ -166,12 +168,36 @@ bool Routes::has_too_few_well(Instant now) const {
 
 size_t Routes::stripe_width(Instant now) const {
   const size_t further = failures() + 1;
-  std::set<uint32_t> domains;
+  std::set<uint32_t> well;
+  size_t quick = 0;
   for (const ViewEntry& helper : view_.helpers) {
-    if (!domains.contains(helper.domain) && !is_resting(helper.address, now)) domains.insert(helper.domain);
-    if (domains.size() == kMaxStripeRecords + further) break;
+    if (well.contains(helper.domain) || is_resting(helper.address, now)) continue;
+    well.insert(helper.domain);
+    if (!is_slow(helper.domain, now)) ++quick;
+    if (quick == kMaxStripeRecords + further) break;
   }
-  return records_of_a_stripe(domains.size(), failures());
+  const size_t widest = records_of_a_stripe(well.size(), failures());
+  return std::max(records_of_a_stripe(quick, failures()), std::min(widest, kLeastWidthForSpeed));
+}
+
+bool Routes::is_slow(uint32_t domain, Instant now) const {
+  const auto slow = slow_until_.find(domain);
+  return slow != slow_until_.end() && slow->second > now;
+}
+
+// A sender meets only a few helpers in a second, so a quarter must do. One that is alone only rests.
+void Routes::judge_domain_of(const Address& helper, Instant now) {
+  const auto entry = std::ranges::find(view_.helpers, helper, &ViewEntry::address);
+  if (entry == view_.helpers.end()) return;
+  size_t fellows = 0;
+  size_t failed = 0;
+  for (const ViewEntry& fellow : view_.helpers) {
+    if (fellow.domain != entry->domain) continue;
+    ++fellows;
+    if (known(fellow.address).failure_counts_until > now) ++failed;
+  }
+  std::erase_if(slow_until_, [now](const auto& slow) { return slow.second <= now; });
+  if (fellows > 1 && 4 * failed >= fellows) slow_until_[entry->domain] = now + kMemory;
 }
 
 void Routes::note_begun(const Address& helper, uint64_t bytes) {
@@ -190,6 +216,8 @@ void Routes::note_failed(const Address& helper, Instant now) {
   Known& state = known_[helper];
   if (state.rests_until <= now) state.rest = std::clamp(2 * state.rest, kIdleTime, kLongestRest);
   state.rests_until = now + state.rest;
+  state.failure_counts_until = now + kMemory;
+  judge_domain_of(helper, now);
 }
 
 void Routes::note_well(const Address& helper) {

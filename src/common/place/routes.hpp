@@ -66,7 +66,7 @@ class Routes {
   [[nodiscard]] bool has_a_sound_one(const std::vector<Address>& helpers) const;
   [[nodiscard]] bool has_too_few_well(Instant now) const;  // For a block's copies.
   // How many records a stripe should have: it leaves a domain that is well for each parity, and one to hedge
-  // to.
+  // to. Within limits it also leaves out slow domains, which would set the pace of every stripe.
   [[nodiscard]] size_t stripe_width(Instant now) const;
 
   void note_begun(const Address& helper, uint64_t bytes);
@@ -102,6 +102,7 @@ class Routes {
     Instant busy_until;
     Instant rests_until;
     Duration rest{0};
+    Instant failure_counts_until;           // Against its domain, however well it does meanwhile.
     std::array<Sample, kPace + 1> samples;  // The newest of each Wait, and then of its pace.
     Sample quickest;                        // Of its recent answers.
   };
@@ -111,12 +112,16 @@ class Routes {
   };
 
   const std::vector<uint32_t>& order(const RunShape& run);
+  // Helpers that share a slow or silent machine would else each have to be found late, again and again.
+  void judge_domain_of(const Address& helper, Instant now);
+  [[nodiscard]] bool is_slow(uint32_t domain, Instant now) const;
   [[nodiscard]] const Known& known(const Address& helper) const;
   [[nodiscard]] std::optional<Usual> usual(size_t sample, const Address& besides, Instant now) const;
 
   uint64_t seed_;
   Duration time_given_{0};  // Of the last one chosen.
   View view_;
+  std::map<uint32_t, Instant> slow_until_;  // By domain.
   int64_t apart_at_ = 0;
   size_t least_failures_ = 1;
   Instant quick_until_ = Instant::min();

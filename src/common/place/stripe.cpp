@@ -101,6 +101,8 @@ Task<> Striping::protect() {
   for (Member& member : members_) {
     if (!member.piece.first_copy) mirror(member);
   }
+  // One late record may have used up the stripe's time, and copies cost several times as much as a parity.
+  holders_->deadline = std::max(holders_->deadline, loop_.now() + kIdleTime);
   std::vector<Inbox<PieceReceipts>> placing;
   for (Piece& parity : parities_of(synced_pieces(), placer_.failures())) {
     parity.stripe = holders_;
