@@ -323,6 +323,25 @@ TEST_F(Chain, AnEarlierReleasesChainGoesOnWithItsMembersOrItsSnapshot) {
   EXPECT_EQ(ChainStore(files, id).snapshot(2).value().blocks.size(), 1);
 }
 
+TEST_F(Chain, AParkedLinkThatLandsLateInABackupDoesNotMakeItCurrent) {
+  resume();
+  put_away(EpochKind::kParked);
+  const Backup earlier = back_up();
+  resume();
+  put_away(EpochKind::kParked);
+  const Backup whole = back_up();
+  const Buffer late = files.read_all(layout::epoch(id, 4)).value();
+  put_in_place(earlier);
+  ASSERT_TRUE(files.put(layout::epoch(id, 4), {late}));
+  EXPECT_TRUE(is_refused());
+
+  for (const std::string& lost : {layout::epoch(id, 3), layout::ledger(id, 4)}) {
+    put_in_place(whole);
+    ASSERT_TRUE(files.remove(lost));
+    EXPECT_TRUE(recall_run(files, id, first)) << lost;
+  }
+}
+
 TEST_F(Chain, APoolOfAnEarlierReleaseThatOpensFirstKeepsTheRun) {
   leave_earlier_link(2, EpochKind::kParked, 1);
   go_by_name("0");

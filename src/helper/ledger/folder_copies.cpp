@@ -23,6 +23,26 @@ bool is_of_opening(const Epoch& link, const Epoch& epoch) {
   return !differ(link.number == link.opened ? link.id : link.opened_id, epoch.opened_id);
 }
 
+enum class Opening : uint8_t { kLacking, kShownByLaterLink, kThere };
+
+Result<Opening> find_opening(Store& store, const RunId& run, const Epoch& epoch) {
+  // Before its first opening a run has nothing to copy, and the start of a chain has no link.
+  if (epoch.opened <= 1 || epoch.id == ConfigId{}) return Opening::kThere;
+  Result<Epoch> link = read_link(store, run, epoch.opened);
+  const bool is_lost = !link && link.error().code == Code::kNotFound;
+  if (is_lost) {  // The next one tells.
+    const auto links = list_numbered(store, layout::epoch_folder(run));
+    if (!links) return fail(links.error());
+    const auto next = links->lower_bound(epoch.opened);
+    if (next == links->end()) return Opening::kLacking;
+    link = read_link(store, run, next->first);
+  }
+  if (!link && !is_damage(link.error())) return fail(link.error());
+  const bool is_own = link ? is_of_opening(*link, epoch) : link.error().code == Code::kCorrupt;
+  if (!is_own) return Opening::kLacking;
+  return is_lost ? Opening::kShownByLaterLink : Opening::kThere;
+}
+
 // False if the folder is away. Nothing is put aside, since the chain has it.
 Result<bool> write_copy(Store& store, const RunId& run, const std::string& key, const WriteFile& write) {
   return write_run_file(store, run, key,
@@ -95,18 +115,7 @@ Result<bool> has_step(Store& store, const RunId& run, StepIndex step) {
 }
 
 Result<bool> has_opening(Store& store, const RunId& run, const Epoch& epoch) {
-  // Before its first opening a run has nothing to copy, and the start of a chain has no link.
-  if (epoch.opened <= 1 || epoch.id == ConfigId{}) return true;
-  Result<Epoch> link = read_link(store, run, epoch.opened);
-  if (!link && link.error().code == Code::kNotFound) {  // If it is lost, the next one tells.
-    const auto links = list_numbered(store, layout::epoch_folder(run));
-    if (!links) return fail(links.error());
-    const auto next = links->lower_bound(epoch.opened);
-    if (next == links->end()) return false;
-    link = read_link(store, run, next->first);
-  }
-  if (!link && !is_damage(link.error())) return fail(link.error());
-  return link ? is_of_opening(*link, epoch) : link.error().code == Code::kCorrupt;
+  return find_opening(store, run, epoch).map([](Opening opening) { return opening != Opening::kLacking; });
 }
 
 Result<bool> has_all_of(Store& store, const RunId& run, const Epoch& head) {
@@ -114,13 +123,18 @@ Result<bool> has_all_of(Store& store, const RunId& run, const Epoch& head) {
     if (const Result<bool> closed = has_file(store, layout::closed(run)); closed != false) return closed;
   }
   if (head.is_replaced) return false;
-  const Result<bool> is_own = has_opening(store, run, head);
-  if (is_own != true || !head.parked() || head.is_of_earlier_release()) return is_own;
+  const Result<Opening> opening = find_opening(store, run, head);
+  if (!opening) return fail(opening.error());
+  if (*opening == Opening::kLacking) return false;
+  if (!head.parked() || head.is_of_earlier_release()) return true;
   const Result<Epoch> link = read_link(store, run, head.number);
   if (!link && !is_damage(link.error())) return fail(link.error());
   // An offer to open that has lost may have left a link of that number.
   if (link && link->parked() && link->id != head.id) return false;
-  if (!(link && link->parked()) && !head.was_away && head.snapshot > 0) {
+  // The parked link is copied after it is decided, so it may land in a backup that has just been put in
+  // place. It stands in for a lost opening or a lost snapshot, but not for both.
+  const bool is_vouched_for = link && link->parked() && *opening == Opening::kThere;
+  if (!is_vouched_for && !head.was_away && head.snapshot > 0) {
     if (const Result<bool> found = has_file(store, layout::ledger(run, head.snapshot)); found != true)
       return found;
   }
