@@ -13,4 +13,6 @@ The last published step is a third sign, but counts only in a folder that has `i
 **What is left.** A backup from after the last opening has that opening. If a late link lands in it, only the last published step shows that it is outdated.
 A second member that copies the link just then may also add the snapshot to an older backup, if it has yet to hear that the run is parked. No seed has shown either.
 
+A late snapshot can land in a backup too, as in seed 2799, the only one of 5,500 that fails. That folder takes no job, but `restore` refuses it, since the snapshot names steps that it lacks. This is an open bug.
+
 **Test.** `Chain.AParkedLinkThatLandsLateInABackupDoesNotMakeItCurrent`. The bug has not been shown on real processes.
