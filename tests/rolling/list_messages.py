@@ -10,7 +10,7 @@ MESSAGE = re.compile(r"^(template .*\n)?struct (\w+).*\n  static constexpr uint1
 
 
 def header() -> str:
-    includes, calls = [], []
+    includes, types, labels = [], [], []
     for file in sorted(SRC.rglob("*.hpp")):
         text = file.read_text()
         # A template wraps another message.
@@ -19,8 +19,10 @@ def header() -> str:
         if names:
             namespace = re.findall(r"^namespace ([\w:]+) \{", text, re.MULTILINE)[0]
             includes.append(f'#include "{file.relative_to(SRC)}"\n')
-            calls += [f'  visit.template operator()<{namespace}::{name}>("{name}");\n' for name in names]
-    return f"#pragma once\n{''.join(includes)}void for_each_message(auto visit) {{\n{''.join(calls)}}}\n"
+            types += [f"{namespace}::{name}" for name in names]
+            labels += [f'"{name}"' for name in names]
+    return (f"#pragma once\n{''.join(includes)}using AllMessages = std::tuple<{', '.join(types)}>;\n"
+            f"constexpr std::array kMessageNames{{{', '.join(labels)}}};\n")
 
 
 if __name__ == "__main__":

@@ -22,14 +22,18 @@ std::string sample_of() {
   return serialize(value);
 }
 
-Samples present_samples() {
+template <class Message>
+void add_samples(std::string_view name, Samples& samples) {
+  const std::string label = fmt::format("{}:{}", name, Message::kType);
+  samples[label] = sample_of<Message>();
+  if constexpr (requires { typename Message::Reply; })
+    samples[label + ":reply"] = sample_of<typename Message::Reply>();
+}
+
+template <size_t... N>
+Samples samples_of_messages(std::index_sequence<N...> /*all*/) {
   Samples samples;
-  for_each_message([&]<class Message>(std::string_view name) {
-    const std::string label = fmt::format("{}:{}", name, Message::kType);
-    samples[label] = sample_of<Message>();
-    if constexpr (requires { typename Message::Reply; })
-      samples[label + ":reply"] = sample_of<typename Message::Reply>();
-  });
+  (add_samples<std::tuple_element_t<N, AllMessages>>(kMessageNames[N], samples), ...);
   return samples;
 }
 
@@ -70,7 +74,7 @@ bool extends(const msgpack::object& now, const msgpack::object& before) {
 }
 
 TEST(Messages, KeepTheirRecordedBytesButForFieldsAtTheirEnds) {
-  const Samples present = present_samples();
+  const Samples present = samples_of_messages(std::make_index_sequence<kMessageNames.size()>());
   if (std::getenv("TIDEPOOL_RECORD") != nullptr) record(present);
   const Samples recorded = recorded_samples();
   for (const auto& [label, bytes] : present)
