@@ -53,3 +53,43 @@ The sources of cc42e1b6.
 | `sst` | Raw GB/s | | 0.75, 0.78, 0.75 |
 
 `burst`, `drain` and `4kb` are worse in every pair: 1.3 times the stall in a burst, 1.6 times the stall in a drain, and 0.8 of the rate of small blocks. None was profiled.
+
+## Where links limit
+
+927207dd, with the six real fields. Times are in seconds. The machine has no AVX-512.
+
+| Scenario | Figure | 68db1369 | 927207dd |
+|---|---|---|---|
+| `links-ranks` | Worst stall | 1.41, 1.28, 1.43 | **1.45, 1.37, 1.38** |
+| | Due to visible | 1.51, 1.38, 1.55 | 1.47, 1.42, 1.40 |
+| | Stored MB a burst | 117, 117, 117 | 110, 117, 110 |
+| `links-cores` | Worst stall | 0.95, 0.96, 0.98 | **1.04, 1.06, 1.05** |
+| | Due to visible | 0.98, 0.98, 1.00 | 1.06, 1.09, 1.08 |
+| | Stored MB a burst | 5.83, 5.83, 5.80 | 5.97, 6.15, 6.09 |
+| `links-resize` | Worst stall | 1.43, 1.42, 1.45 | 1.35, **1.48**, 1.31 |
+| | Due to visible | 1.50, 1.47, 1.53 | 1.41, 1.55, 1.37 |
+| `visible-s3` | Median due to visible | 2.78, 2.85, 2.78 | **2.97, 3.14, 3.30** |
+| | Median stall | 1.21, 1.18, 1.22 | 1.22, 1.17, 1.17 |
+| `visible-folder` | Median due to visible | 3.33, 3.16, 3.35 | **3.21, 3.09, 3.10** |
+| | Median stall | 1.17, 1.20, 1.18 | 1.20, 1.21, 1.18 |
+
+Both builds wrote 8 packs a step. With real fields the `visible` burst lasts 1.2 s, against 2.6 s with turbulence, so a helper's share is probably under the 5 MiB that S3 needs for [a first section](writing-during-the-burst.md).
+That would explain why nothing is gained on S3, but not the loss. The `visible` scenarios were not timed with turbulence.
+
+## Why `all-day` falls behind
+
+The scenario's consumers read one step at a time, though one shard's link needs several periods for a step. They now read 16 at once, and count expired steps instead of failing. Publishing still fell behind.
+Each row is one run of the first tenth, which is 43 s and 720 steps. The links' figures are shares of the shards' capacity, headers included.
+
+| Faults | Consumers read | Due to visible, 99th percentile | Unpublished steps | Links in | Links out |
+|---|---|---|---|---|---|
+| No | No | 1.2 s | 9 | 0.83 | 0.14 |
+| Yes | No | 3.7 s | 3 | 0.84 | 0.12 |
+| No | Yes | 8.8 s | 43 | 0.84 | 0.89 |
+| Yes | Yes | 18.6 s | 89 | 0.85 | 0.77 |
+
+The scenario fills the links but does not overload them. Inwards it needs 0.85. Outwards it would need about 0.93 if all were read in time: 0.79 for the consumers, and 0.14 for acknowledgements and the helpers' own requests.
+Full links make a shard's answers slow. A typical slow step logged `queue 2377 ms, packs 409 ms, indexes 490 ms, manifest 312 ms`, against `queue 1 ms` and `manifest 14 ms` with no reads, although the catalog's link is not capped.
+
+The product is at fault. A step that has waited for 0.5 s lists its shards again (`ManifestWriter::check_shards`), and it does so while it holds its run's turn to be dated.
+So a run that is behind publishes one step for each round trip to a shard. Once that is longer than the period, here 0.3 s, every later step has waited too, and the run never catches up.
