@@ -1,7 +1,7 @@
 # This release timed against 68db1369
 
 Repair from the sender, packs that are sent ahead, the wave coding and the new rule for shrinking had been timed mostly on a busy machine. Here they are timed together.
-Each section had a fresh AMD EPYC VM of 32 cores on a shared host, with one pool at a time and no warm-up. The commits took turns, the older first, and the newer one's `bench/` timed both.
+Each section had a fresh AMD EPYC VM of 32 cores on a shared host, with one pool at a time and no warm-up. Where two commits are compared, they took turns, the older first, and the newer one's `bench/` timed both.
 Runs are in order, and bold figures miss their targets. No check of stored cells failed.
 
 ## A loss at the peak
@@ -91,5 +91,42 @@ Each row is one run of the first tenth, which is 43 s and 720 steps. The links' 
 The scenario fills the links but does not overload them. Inwards it needs 0.85. Outwards it would need about 0.93 if all were read in time: 0.79 for the consumers, and 0.14 for acknowledgements and the helpers' own requests.
 Full links make a shard's answers slow. A typical slow step logged `queue 2377 ms, packs 409 ms, indexes 490 ms, manifest 312 ms`, against `queue 1 ms` and `manifest 14 ms` with no reads, although the catalog's link is not capped.
 
-The product is at fault. A step that has waited for 0.5 s lists its shards again (`ManifestWriter::check_shards`), and it does so while it holds its run's turn to be dated.
-So a run that is behind publishes one step for each round trip to a shard. Once that is longer than the period, here 0.3 s, every later step has waited too, and the run never catches up.
+So the fault seems to be the product's: publishing does not keep its pace when shards answer slowly. The first guess was one serial request. A step that has waited for 0.5 s lists its shards again
+(`ManifestWriter::check_shards`), while it holds its run's turn to be dated. A run that is behind thus publishes at most one step for each round trip to a shard.
+But that is not the whole cause. With that listing taken out, one run of the last row still had 11.0 s and 53 unpublished steps, against 18.6 and 12.4 s, and 89 and 90 steps. The other limits were not found.
+
+One whole run of 0d287eed, which was stopped after its last tenth, so its backlog was never read:
+
+| Tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Stall, 99th percentile, ms | 36 | 41 | 46 | 40 | 37 | 43 | 35 | 34 | 46 | 44 |
+| Due to visible, the same, s | 12 | 39 | 68 | 90 | 128 | 160 | 199 | 223 | 269 | 304 |
+| Unpublished steps | 90 | 260 | 502 | 809 | 1,072 | 1,290 | 1,624 | 1,931 | 2,310 | 2,618 |
+| A helper's memory, MB | 43 | 58 | 68 | 74 | 77 | 79 | 82 | 84 | 85 | **86** |
+| Its threads | 56 | 91 | 94 | 90 | 89 | 93 | 97 | 99 | 98 | 97 |
+| Thousands of files | 2.0 | 5.5 | 8.9 | 12.3 | 15.9 | 19.4 | 22.8 | 26.5 | 30.0 | **33.4** |
+| Links in | 0.84 | 0.86 | 0.88 | 0.87 | 0.88 | 0.85 | 0.89 | 0.88 | 0.88 | 0.87 |
+| Links out | 0.79 | 0.78 | 0.77 | 0.78 | 0.73 | 0.85 | 0.85 | 0.80 | 0.76 | 0.72 |
+| Of that, steps that consumers read | 0.58 | 0.41 | 0.36 | 0.28 | 0.29 | 0.37 | 0.30 | 0.31 | 0.23 | 0.28 |
+
+Two more things are unexplained. What leaves the shards and is no finished read grows from 0.2 of their links to 0.5, so a backlog may feed itself.
+And the files grow by about 3,500 in every tenth, though 4,582 steps were published and all but 600 of them should have expired. Expiry may have fallen behind too.
+
+## Looking for what slowed `burst` and `drain`
+
+Three changes were each taken out of 0d287eed. The four builds took turns, always in this order. Times are in seconds.
+
+| Build | `burst`, worst stall | `drain`, worst stall | Drain |
+|---|---|---|---|
+| Unchanged | 0.51, 0.59, 0.69 | 0.76, 0.78, 0.84 | 0.58, 0.79, 0.94 |
+| No writes and no sections during a burst | 0.49, 0.52, 0.64 | 0.59, 0.61, 0.65 | 0.59, 0.66, 0.76 |
+| Uplinks keep no stripes | 0.43, 0.55, 0.72 | 0.60, 0.65, 0.59 | 0.64, 0.50, 0.69 |
+| The journal's sync on a thread of its own, as before 341badcd | 0.55, 0.46, 0.55 | 0.60, 0.64, 0.72 | 0.70, 0.64, 0.82 |
+
+This names no cause. In `burst` the ranges overlap. In `drain` three unrelated changes each gain about 0.17 s, which suggests that running first costs that much. None reaches the 0.43 to 0.53 s that 68db1369 had on another VM.
+The new rule for shrinking was not tried. It is the next suspect, since ranks spend a fifth less CPU in these bursts, and files are a sixth larger.
+
+## Live consumers, and what was not timed
+
+One run of `consumers` with all 40 runs, of 0d287eed, took 0.34 s from due to read at the median, 0.60 s at the 99th percentile, and 0.72 s at most.
+`rolling-upgrade` was stopped three times by a limit of 60 s that was set too short, and gave no figure. `q-criterion`, `q-beside-a-burst`, `codec` and 19 domains were not run.
