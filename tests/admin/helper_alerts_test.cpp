@@ -51,10 +51,16 @@ TEST(HelperAlerts, AShardIsSlowOnlyIfMostOfItsWritersFindSoAndMostShardsAreNot) 
 }
 
 TEST(FullLinks, NoSideIsBlamedWithoutAQueueThatPointsAtIt) {
-  EXPECT_EQ(find_full_link(300ms, 1ms).cause, WaitCause::kRanksLink);
-  EXPECT_EQ(find_full_link(300ms, 400ms).cause, WaitCause::kHelpersLinks);
-  EXPECT_TRUE(find_full_link(2ms, 1ms).empty());
-  EXPECT_TRUE(find_full_link(900ms, 40ms).empty());
+  EXPECT_EQ(find_full_link(300ms, 1ms, 0ms).cause, WaitCause::kRanksLink);
+  EXPECT_EQ(find_full_link(300ms, 400ms, 0ms).cause, WaitCause::kHelpersLinks);
+  EXPECT_TRUE(find_full_link(2ms, 1ms, 2ms).empty());
+  EXPECT_TRUE(find_full_link(900ms, 40ms, 900ms).empty());
+}
+
+TEST(FullLinks, AShortQueueOnTheRanksLinkCountsOnlyIfItNeverEmpties) {
+  EXPECT_EQ(find_full_link(12ms, 1ms, 10ms).cause, WaitCause::kRanksLink);
+  EXPECT_TRUE(find_full_link(12ms, 1ms, 1ms).empty());
+  EXPECT_TRUE(find_full_link(20ms, 5ms, 10ms).empty());
 }
 
 }  // namespace

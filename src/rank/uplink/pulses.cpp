@@ -110,9 +110,12 @@ Address Pulses::choose_helper() {
 
 void Pulses::on_answer(const Address& from, uint64_t serial, Duration took, const PulseAnswer& answer) {
   if (serial < answered_) return;
+  std::shift_left(queues_.begin(), queues_.end(), 1);
+  queues_.back() = took - rpc_.round_trip();
   // One pulse may slip through a full link, so a finding outlasts the next.
   const Trouble found =
-      answer.queue_ms ? find_full_link(took - rpc_.round_trip(), *answer.queue_ms * 1ms) : Trouble();
+      answer.queue_ms ? find_full_link(queues_.back(), *answer.queue_ms * 1ms, std::ranges::min(queues_))
+                      : Trouble();
   if (!found.empty()) {
     full_link_ = found;
     full_link_until_ = loop_.now() + 2 * kLongestGapOfPulses + kLeastWait;

@@ -57,6 +57,7 @@ class Pulses {
   bool has_news_ = false;  // A run or a wait has come or gone.
   Trouble full_link_;
   Instant full_link_until_ = Instant::min();
+  std::array<Duration, 3> queues_{};  // That the last pulses met.
   Bell changed_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   Scope scope_;
