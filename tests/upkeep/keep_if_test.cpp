@@ -1,6 +1,9 @@
 // A run with `keep_if` against a twin that keeps everything, with a fault at each call to the store in turn.
 #include <gmock/gmock.h>
 
+#include <mutex>
+
+#include "common/store/forwarding_store.hpp"
 #include "results/reader/removal.hpp"
 #include "results/reader/summaries.hpp"
 #include "results/reader/summary_table.hpp"
@@ -166,12 +169,34 @@ TEST(Summaries, LeaveNoFileWhereverTheRunsDeletionOvertakesAVisit) {
                [](InterruptedStore& store) { EXPECT_EQ(has_summary_files(store, kStorm), false); });
 }
 
+// A reader has several threads, and an InterruptedStore bears only one.
+class ReadInTurns final : public ForwardingStore {
+ public:
+  explicit ReadInTurns(Store& store) : store_(store) {}
+
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
+    const std::lock_guard lock(mutex_);
+    return store_.read(key, offset, size);
+  }
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override {
+    const std::lock_guard lock(mutex_);
+    return store_.list(folder);
+  }
+
+ private:
+  [[nodiscard]] Result<Store*> target() const override { return &store_; }
+
+  Store& store_;
+  std::mutex mutex_;
+};
+
 TEST(Summaries, AreAllReadWhereverAVisitOvertakesTheirReader) {
   const InterruptedStore written = closed_storm(storm(kCondition));
   for (int64_t calls = 0;; ++calls) {
     SCOPED_TRACE(calls);
     InterruptedStore store = written;
-    const tp::Run run = run_in(store, kStorm);
+    ReadInTurns in_turns(store);
+    const tp::Run run = run_in(in_turns, kStorm);
     store.calls_before = calls;
     store.interruption = [](InterruptedStore& same) {
       EXPECT_EQ(visit_while_it_moves(same, kStorm, {}), "");

@@ -83,15 +83,16 @@ bool restore_escapes(std::span<const uint32_t> runs, std::span<const Pattern> pa
 void find_code(std::span<const uint16_t> codes, uint16_t code, uint64_t* bitmap) {
   const Tag<uint16_t> d;
   for (size_t word = 0; word < divide_up(codes.size(), kWordCells); ++word) {
-    uint64_t found = 0;
+    // Bytes, since GCC 12 can widen a mask wrongly: journal/bugs/compiler-widened-a-mask.md.
+    std::array<uint8_t, 2 * sizeof(uint64_t)> found{};
 #pragma GCC unroll 4
     for (size_t i = 0; i < kWordCells; i += hn::MaxLanes(d)) {
-      uint64_t bits = 0;
-      hn::StoreMaskBits(d, hn::Load(d, codes.data() + word * kWordCells + i) == hn::Set(d, code),
-                        reinterpret_cast<uint8_t*>(&bits));
-      found |= bits << i;
+      const auto equal = hn::Load(d, codes.data() + word * kWordCells + i) == hn::Set(d, code);
+      const uint8_t earlier = found[i / 8];  // Of narrower vectors in the same byte.
+      hn::StoreMaskBits(d, equal, &found[i / 8]);
+      if constexpr (hn::MaxLanes(d) < 8) found[i / 8] = earlier | found[i / 8] << i % 8;
     }
-    bitmap[word] = found;
+    std::memcpy(&bitmap[word], found.data(), sizeof(uint64_t));
   }
   if (const size_t rest = codes.size() % kWordCells; rest > 0)
     bitmap[codes.size() / kWordCells] &= (uint64_t{1} << rest) - 1;
