@@ -110,7 +110,9 @@ TEST(S3Faults, ABodyThatTheKernelIsStillSendingIsNoSilence) {
   S3Location location = location_of({server.endpoint()});
   location.silence_limit = 3s;
   EXPECT_TRUE(make_s3_store(location)->put("key", text(std::string(900'000, 'x'))));
-  EXPECT_EQ(server.connections(), 1);
+  // A test beside this one may take the server's port for one that nobody listens on.
+  const auto is_ours = [](const HttpRequest& request) { return request.body.size() == 900'000; };
+  EXPECT_EQ(std::ranges::count_if(server.requests(), is_ours), 1);
 }
 
 TEST(S3Faults, AServerThatFailsGetsAFileOnceIfItsWriterHasAnotherWay) {
