@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Tidepool VERSION 0.3.0 LANGUAGES C CXX)
+project(Tidepool VERSION 0.4.0 LANGUAGES C CXX)
 
 option(TIDEPOOL_TESTS "Build the tests and benchmarks" ON)
 option(TIDEPOOL_JOIN_SOURCES "Compile the files of a module together. Off for tools that read one at a time" ON)

@@ -14,6 +14,12 @@ add_custom_command(OUTPUT ${package}/tidepool-uplink DEPENDS tidepool-uplink
 
 # The metadata through which xarray finds its "tidepool" engine.
 set(metadata ${PROJECT_BINARY_DIR}/python/tidepool-${PROJECT_VERSION}.dist-info)
+# A folder that was built for another release holds that one's too, which Python might read and a package would ship.
+file(GLOB stale ${PROJECT_BINARY_DIR}/python/tidepool-*.dist-info)
+list(REMOVE_ITEM stale ${metadata})
+if(stale)
+  file(REMOVE_RECURSE ${stale})
+endif()
 file(CONFIGURE OUTPUT ${metadata}/METADATA
   CONTENT "Metadata-Version: 2.1\nName: tidepool\nVersion: ${PROJECT_VERSION}\n")
 configure_file(entry_points.txt ${metadata}/entry_points.txt COPYONLY)
