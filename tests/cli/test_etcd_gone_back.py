@@ -209,35 +209,59 @@ def test_a_compaction_past_all_that_helpers_have_seen_restarts_nobody(cluster, d
 
 
 @contextlib.contextmanager
-def gateway_without_news(etcd):
-    """Gives the address of a proxy for it, whose watches fall silent once a helper writes its entry."""
-    silent = threading.Event()
+def behind_a_gateway(cluster, route, passes=lambda line: True):
+    """Helpers that start meanwhile use a proxy.
 
+    route(path, request) gives the etcd for a request, and passes(line) whether that of an answer gets through.
+    """
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
             request = self.rfile.read(int(self.headers["Content-Length"]))
-            keys = map(base64.b64decode, re.findall(rb'"key": ?"([^"]*)"', request))
-            if self.path == "/v3/kv/txn" and any(b"pool/helpers/" in key for key in keys):
-                silent.set()
-            with contextlib.closing(http.client.HTTPConnection(etcd.url.removeprefix("http://"))) as far:
+            address = route(self.path, request).url.removeprefix("http://")
+            with contextlib.closing(http.client.HTTPConnection(address)) as far:
                 far.request("POST", self.path, request)
                 answer = far.getresponse()
                 self.send_response(answer.status)
                 self.end_headers()
-                for line in answer:
-                    if b'"events"' not in line or not silent.is_set():
-                        self.wfile.write(line)
+                for line in filter(passes, answer):
+                    self.wfile.write(line)
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        url = f"http://127.0.0.1:{server.server_port}"
+        cluster.file.write_text(cluster.file.read_text().replace(cluster.etcd.url, url))
         threading.Thread(target=server.serve_forever).start()
         try:
-            yield f"http://127.0.0.1:{server.server_port}"
+            yield
         finally:
             server.shutdown()
 
 
 def test_a_helper_whose_copy_of_etcd_never_shows_that_it_has_joined_restarts(tmp_path):
-    with contextlib.closing(Cluster(tmp_path / "site")) as cluster, gateway_without_news(cluster.etcd) as url:
-        cluster.file.write_text(cluster.file.read_text().replace(cluster.etcd.url, url))
-        cluster.spawn("s1")
-        wait_until(lambda: restarts(cluster, "s1"), 30, "a restart")
+    silent = threading.Event()
+
+    def route(path, request):
+        keys = map(base64.b64decode, re.findall(rb'"key": ?"([^"]*)"', request))
+        if path == "/v3/kv/txn" and any(b"pool/helpers/" in key for key in keys):
+            silent.set()
+        return cluster.etcd
+
+    with contextlib.closing(Cluster(tmp_path / "site")) as cluster:
+        with behind_a_gateway(cluster, route, lambda line: b'"events"' not in line or not silent.is_set()):
+            cluster.spawn("s1")
+            wait_until(lambda: restarts(cluster, "s1"), 30, "a restart")
+
+
+def test_a_helper_notices_that_etcd_was_emptied_just_before_its_watch_began(cluster, tmp_path):
+    empty, emptied = Etcd(tmp_path), threading.Event()
+
+    def route(path, request):
+        if path == "/v3/watch":
+            emptied.set()
+        return empty if emptied.is_set() else cluster.etcd
+
+    try:
+        with behind_a_gateway(cluster, route):
+            cluster.spawn("n1")
+            wait_until(lambda: restarts(cluster, "n1"), 30, "a restart")
+    finally:
+        empty.kill()

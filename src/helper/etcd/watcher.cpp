@@ -142,6 +142,11 @@ Task<> Watcher::stream() {
   stream_ = gateway_.stream(gateway_.messages().watch(prefix_, revision_), replies.sink());
   // The first reply only confirms the watch.
   std::optional<Result<Reply>> reply = co_await replies.within(2 * gateway_.patience());
+  if (reply && *reply && !(*reply)->canceled) {
+    // etcd may have been restored since the look above. From now on a restore would break this watch.
+    const bool still_has_past = co_await history_.confirm(revision_);
+    if (!still_has_past) (*reply)->canceled = true;
+  }
   while (reply && *reply && !(*reply)->canceled) {
     apply((*reply)->keys);
     reply = co_await replies;
