@@ -3,7 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include <list>
 #include <thread>
+
+#include "net/plain_socket.hpp"
 
 namespace tp {
 namespace {
@@ -24,10 +27,9 @@ class AdminClientTest : public testing::Test {
   }
   Rpc& add_helper() { return add_helper(pool.credentials.key); }
 
+  // Its port stays reserved, or another test's server could take it.
   void add_dead_helper() {
-    add_helper();
-    helpers_.pop_back();
-    networks_.pop_back();
+    pool.seeds.push_back(fmt::format("127.0.0.1:{}", dead_.emplace_back().reserve()));
   }
 
   // Its machine accepts connections, and nothing more.
@@ -63,6 +65,7 @@ class AdminClientTest : public testing::Test {
   std::unique_ptr<EventLoop> paused_loop_ = EventLoop::create();
   std::vector<std::unique_ptr<Network>> networks_;
   std::vector<std::unique_ptr<Rpc>> helpers_;
+  std::list<PlainSocket> dead_;
   std::thread thread_;
 };
 

@@ -185,8 +185,8 @@ TEST_F(EtcdFaultTest, NeverResendsATransactionThatMayHaveArrived) {
 
 TEST_F(EtcdFaultTest, PassesOverEndpointsThatRefuseConnections) {
   start_cluster(1);
-  config.endpoints.insert(config.endpoints.end(), 3,
-                          fmt::format("http://127.0.0.1:{}", PlainSocket().listen()));
+  const PlainSocket deaf;
+  config.endpoints.insert(config.endpoints.end(), 3, fmt::format("http://127.0.0.1:{}", deaf.reserve()));
   for (int i = 0; i < 8; ++i) EXPECT_TRUE(transact(*open_etcd(*loop, config), {.puts = {{"a", "1"}}}));
 }
 

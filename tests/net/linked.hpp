@@ -1,6 +1,7 @@
 // A listening network and a user's network on loopback.
 #pragma once
 
+#include "net/plain_socket.hpp"
 #include "net/real_loop.hpp"
 
 namespace tp {
@@ -25,11 +26,8 @@ struct Recorder : Network::Handler {
 class LinkedTest : public RealLoopTest {
  protected:
   explicit LinkedTest(size_t haulers = 0) : RealLoopTest(haulers) {
-    EventLoop::Listening listening = loop->listen("127.0.0.1:0", pool_key).value();
-    server = std::move(listening.network);
+    server = std::move(loop->listen(address, pool_key).value().network);
     server->set_handler(&at_server);
-    port = listening.port;
-    address = fmt::format("127.0.0.1:{}", port);
     use(derive_user_credentials(pool_key, "ada"));
   }
 
@@ -43,8 +41,9 @@ class LinkedTest : public RealLoopTest {
   Recorder at_client;
   std::unique_ptr<Network> server;
   std::unique_ptr<Network> client;
-  uint16_t port = 0;
-  Address address;
+  PlainSocket port_holder;  // Or another test's server could take the port once this one has gone.
+  uint16_t port = port_holder.reserve();
+  Address address = fmt::format("127.0.0.1:{}", port);
 };
 
 }  // namespace tp
