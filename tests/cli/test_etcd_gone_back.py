@@ -212,7 +212,7 @@ def test_a_compaction_past_all_that_helpers_have_seen_restarts_nobody(cluster, d
 def behind_a_gateway(cluster, route, passes=lambda line: True):
     """Helpers that start meanwhile use a proxy.
 
-    route(path, request) gives the etcd for a request, and passes(line) whether that of an answer gets through.
+    route(path, request) gives the etcd for a request. A line of its answer gets through if passes(line).
     """
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
