@@ -26,4 +26,4 @@ The first try crashed under Open MPI: a program that names `MPI_COMM_WORLD` gets
 
 **Cost.** An append after a kill waits for a close. Two jobs can no longer append to one simulation at once.
 
-**Tests.** `tests/adios2/test_openings.py`.
+**Tests.** `test_openings.py`, `test_appends_after_kills.py`, `test_appends_in_outages.py` and `test_reading_files.py` in `tests/adios2`.

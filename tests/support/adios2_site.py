@@ -20,6 +20,15 @@ def write(path, mode, *values):
             file.end_step()
 """
 
+# other(parameters, ...) writes from another program.
+OTHER = WRITE + f"""
+import subprocess, sys
+def other(parameters, *arguments):
+    start = "import adios2, numpy as np; adios = adios2.Adios('adios2.xml'); io = adios.declare_io('output')"
+    rest = f"io.set_parameters({{parameters}}); write(*{{arguments}})"
+    subprocess.run([sys.executable, "-c", start + {WRITE!r} + rest], check=True)
+"""
+
 
 def values_in(site, simulation, last):
     published(site.pool, simulation, last)

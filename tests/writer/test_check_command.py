@@ -5,8 +5,8 @@ import pytest
 import tidepool
 from support.build import TIDEPOOL, run_program
 from support.launchers import MPICH, MPICH_ON_TWO_HOSTS
+from writer.jobs import ONE_STEP, job, launches
 from writer.ranks import assert_passes, environment, in_slurm_job, judged, launch, run
-from writer.test_run_command import ONE_STEP, job, launches
 
 
 def check(pool, *words, **variables):

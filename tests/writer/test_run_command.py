@@ -1,35 +1,16 @@
-"""`tidepool run` gives a job a fresh run, and the verdict that none of its ranks can give."""
+"""`tidepool run` starts a job as it was given, and gives it a fresh run."""
 
-import contextlib
 import os
 import shlex
-import signal
 import subprocess
 import sys
-import time
-from pathlib import Path
 
 import pytest
 
 import tidepool
-from open_bugs.expecting import expect, open_bug
-from support.build import TIDEPOOL, run_program
 from support.launchers import MPICH, MPICH_ON_TWO_HOSTS, OPEN_MPI
-from support.processes import wait_until
-from writer.ranks import (assert_quiet, assert_told, command, environment, judged, launch, run, slow_rank,
-                          through_ssh)
-
-
-def script(pool, name, *texts, then=""):
-    return ["sh", "-ec", "".join(shlex.join(command(pool, name, text)) + "\n" for text in texts) + then]
-
-
-def job(*words, **variables):
-    return run_program(*words, env=environment(**variables), check=False)
-
-
-def steps(pool, name):
-    return [each.steps() for each in tidepool.results(pool.store).runs(name)]
+from writer.jobs import IN_WORKERS, ONE_STEP, job, launches, script, steps
+from writer.ranks import assert_quiet, assert_told, command, judged, launch, run, through_ssh
 
 
 @pytest.mark.parametrize("name, launcher", [("open-mpi", OPEN_MPI), ("mpich", MPICH)])
@@ -137,22 +118,11 @@ def test_a_shell_may_become_a_slow_peer(shared_pool):
     assert steps(shared_pool, "peer") == [[0]]
 
 
-def launches(pool, name, launcher, *texts):
-    return ["sh", "-c", "\n".join(shlex.join(map(str, [*launcher, "-n", 2, *command(pool, name, text)]))
-                                  for text in texts)]
-
-
 @pytest.mark.parametrize("name, launcher", [("open-mpi", OPEN_MPI), ("mpich", MPICH_ON_TWO_HOSTS)])
 def test_two_launches_of_one_job_share_no_step(shared_pool, name, launcher):
     texts = (f"rank == {rank} and (start(2), put([0], rank, value={rank}))" for rank in (0, 1))
     assert job(*judged(launches(shared_pool, f"halves {name}", launcher, *texts))).returncode == 120
     assert steps(shared_pool, f"halves {name}") == [[], []]
-
-
-ONE_STEP = """
-sim = tidepool.connect(sys.argv[1]).open(sys.argv[2], writer=rank, writers=2)
-with sim.step({0}) as step: step.put("t", {0})
-"""
 
 
 def test_a_launch_for_each_output_does_not_split_the_run_in_silence(shared_pool):
@@ -223,94 +193,6 @@ def test_a_job_runs_if_tmpdir_does_not_exist(shared_pool, tmp_path):
     assert steps(shared_pool, "tmpless") == [[0]]
 
 
-def test_a_job_is_checked_if_tmpdir_does_not_exist(shared_pool, tmp_path):
-    ended = run(shared_pool, "no tmp", "start(2); put([0])", judged(), RANK=0, TMPDIR=tmp_path / "no")
-    assert ended.returncode == 120 and "block 1" in ended.stderr, ended.stderr
-
-
-IN_WORKERS = """
-import multiprocessing
-for step in range(2 - rank):
-    worker = multiprocessing.Process(target=lambda: (start(2), put([step], rank), pool.close()))
-    worker.start(); worker.join()"""
-# What two ranks do that each end with 0, and what their job is told.
-SILENT = {
-    "a named run": ("start(3, run='r'); put([0], rank)", "step 0 of .*/r is missing .*block 2"),
-    "a forgotten stride": ("start(); put([0, 2, 4][rank::2])", "step 1 of .* no blocks.*step_stride"),
-    "a rank that never opens": ("rank or (start(2), put([0], 0))", "step 0 of .*block 1"),
-    "workers": (IN_WORKERS, "step 1 of .*block 1"),
-    "a rank that vanishes": ("start(2); rank and os._exit(0); put([0], 0)", "step 0 of .*block 1"),
-    "an overlap that nobody awaits":
-        ("start(2); put([0], rank, shift=-rank)\ntry: sim.flush()\nfinally: os._exit(0)", "overlap"),
-    "an end that nobody reaches": ("start(2); put([0], rank); sim.finish(1)", "step 1 of .* has no blocks"),
-}
-
-
-@pytest.mark.parametrize("name", SILENT)
-def test_a_job_whose_ranks_all_pass_fails_if_a_step_cannot_be_published(shared_pool, name):
-    text, cause = SILENT[name]
-    ended = launch(judged(MPICH), 2, shared_pool, name, text)
-    assert ended.returncode == 120
-    assert_told(ended, f"^tidepool run: .*{cause}.*\n$")
-
-
-def test_a_launch_with_no_size_fails_if_a_step_cannot_be_published(shared_pool):
-    text = "start(3); put([0], int(os.environ['PMI_ID']))"
-    assert_told(launch(judged([*MPICH, "-pmi-port"]), 2, shared_pool, "sizeless", text, RANK=0), "block 2")
-
-
-def test_it_asks_the_pool_for_the_runs_of_other_machines(make_pool):
-    """Ranks there cannot see its folder. The run goes idle before the job ends."""
-    pool = make_pool(3, "--idle-time", 1)
-    token = pool.token("alice")
-    elsewhere = ["env", "TIDEPOOL_JOB_NOTES=/nowhere"]
-    text = "start(2); put([0], 0)"
-    unchecked = run(pool, "unchecked", text, under=judged(elsewhere))
-    assert unchecked.returncode == 0 and "pass --pool" in unchecked.stderr
-    text = f"""sys.argv[1] = "{token}"; {text}; pool.close()
-while tidepool.results("{pool.store}")["jet"].state() != "idle": time.sleep(0.1)"""
-    assert_told(run(pool, "jet", text, under=judged(elsewhere, "--pool", token)), "step 0 of jet/.*block 1")
-
-
-def test_a_run_that_it_cannot_find_does_not_end_in_silence(shared_pool):
-    """The rank cannot see its folder, and names its own run."""
-    elsewhere = judged(["env", "TIDEPOOL_JOB_NOTES=/nowhere"], "--pool", shared_pool.file)
-    said = run(shared_pool, "unfound", "start(2, run='r'); put([0], 0)", under=elsewhere).stderr
-    assert "nothing was checked" in said and "block 1" in said
-
-
-def test_a_job_is_not_failed_for_the_block_of_another_that_has_the_run_open(shared_pool):
-    opening = "start(2, run='r'); "
-    with slow_rank(shared_pool, "coupled", opening + "pause(); put([0], 1)", judged(), RANK=0):
-        first = run(shared_pool, "coupled", opening + "put([0], 0)", under=judged())
-        assert first.returncode == 0 and "block 1" in first.stderr, first.stderr
-    assert steps(shared_pool, "coupled") == [[0]]
-
-
-def test_it_names_a_disputed_label_that_no_rank_has_waited_for(shared_pool):
-    text = "start(2); put([0], 0, time=0); put([0], 1, time=1)\ntry: sim.flush()\nfinally: os._exit(0)"
-    ended = run(shared_pool, "disputed", text, under=judged())
-    assert ended.returncode == 0 and "disagree on the time" in ended.stderr, ended.stderr
-
-
-def test_a_job_may_close_or_delete_its_run(shared_pool):
-    def write(name, puts, *commands):
-        then = "\n".join(f"{TIDEPOOL} {words} >/dev/null 2>&1" for words in commands)
-        return job(*judged(), *script(shared_pool, name, f"start(2); {puts}", then=then), RANK=0)
-
-    close = f"close {shared_pool.dir}"
-    assert_quiet(write("whole", "put([0], 0); put([0], 1)", f"{close} whole"))
-    assert_told(write("half", "put([0], 0)", f"{close} half"), "closed before its step 0 was published")
-    assert_quiet(write("gone", "put([0], 0)", f"{close} gone", f"rm {shared_pool.dir} gone --all"))
-
-
-def test_a_pool_that_does_not_answer_is_no_verdict(make_pool):
-    pool = make_pool(3)
-    stop = f"{TIDEPOOL} down {pool.dir}"
-    ended = job(*judged(), *script(pool, "jet", "start(); put([0])", then=stop), RANK=0)
-    assert ended.returncode == 75 and "cannot check that jet/" in ended.stderr, ended.stderr
-
-
 @pytest.mark.parametrize("words, status", [(["sh", "-c", "exit 7"], 7), (["sh", "-c", "kill -9 $$"], 137),
                                            (["no-such-launcher"], 127), (["/dev/null"], 126)])
 def test_a_failing_job_keeps_its_status_and_leaves_no_folder(tmp_path, words, status):
@@ -328,174 +210,6 @@ def test_the_command_gets_its_arguments_and_input_as_they_are():
 def test_a_bad_pool_file_is_refused_before_the_job_starts(tmp_path):
     refused = job(*judged([], "--pool", tmp_path / "none"), "touch", tmp_path / "started")
     assert refused.returncode == 1 and not (tmp_path / "started").exists()
-
-
-@pytest.mark.parametrize("sent", [signal.SIGTERM, signal.SIGUSR1])
-def test_a_batch_system_s_signal_reaches_the_job(sent):
-    text = f"import os, signal; signal.signal({sent:d}, lambda *_: os._exit(9)); print(flush=True); input()"
-    with subprocess.Popen([*judged(), sys.executable, "-c", text], stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE) as running:
-        running.stdout.readline()
-        running.send_signal(sent)
-        assert running.wait(timeout=60) == 9
-
-
-ROUND_S = 0.5  # The time that a sender has to reach all of a job's processes.
-
-# Names each signal that it gets, and ends with SIGUSR2. With an argument it leaves its group or session.
-LISTENER = """
-import os, signal, sys
-awaited = {signal.SIGINT, signal.SIGUSR1, signal.SIGUSR2}
-signal.pthread_sigmask(signal.SIG_BLOCK, awaited)
-signal.alarm(60)
-if sys.argv[1:]:
-    os.setsid() if sys.argv[1] == "detaches" else os.setpgrp()
-print(flush=True)
-while (got := signal.sigwait(awaited)) != signal.SIGUSR2:
-    print(got.name, flush=True)
-"""
-
-
-@pytest.mark.parametrize("sent", [signal.SIGINT, signal.SIGUSR1])
-@pytest.mark.parametrize("leaves", [[], ["leaves"]])
-def test_a_signal_to_the_process_group_reaches_the_job_once(sent, leaves):
-    with subprocess.Popen([*judged(), sys.executable, "-c", LISTENER, *leaves], stdout=subprocess.PIPE,
-                          text=True, start_new_session=True) as running:
-        def hears():
-            assert running.stdout.readline() == f"{sent.name}\n"
-
-        running.stdout.readline()
-        for _ in range(3):
-            running.send_signal(sent)
-            hears()
-            running.send_signal(signal.SIGSTOP)  # A second signal would merge with one that is pending.
-            os.waitpid(running.pid, os.WUNTRACED)
-            os.killpg(running.pid, sent)
-            if not leaves:
-                hears()
-            running.send_signal(signal.SIGCONT)
-            if leaves:
-                hears()
-            await_taking(running, sent)
-        running.send_signal(signal.SIGUSR2)
-        assert running.stdout.read() == "" and running.wait() == 0
-
-
-def children_of(pid):
-    """The job, and then the three processes that stand by."""
-    def all_four():
-        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-        return len(children) == 4 and [int(child) for child in children]
-
-    return wait_until(all_four, what="the command's children")
-
-
-@contextlib.contextmanager
-def listening(*arguments):
-    with subprocess.Popen([*judged(), sys.executable, "-c", LISTENER, *arguments], stdout=subprocess.PIPE,
-                          text=True, start_new_session=True) as running:
-        running.stdout.readline()
-        yield running, children_of(running.pid)
-
-
-def await_taking(running, sent):
-    wait_until(lambda: not is_pending(running.pid, sent), what="the signal to be taken")
-
-
-def heard_to_the_end(running):
-    await_taking(running, signal.SIGUSR1)
-    running.send_signal(signal.SIGUSR2)
-    assert running.wait() == 0
-    return running.stdout.read()
-
-
-def heard_again(then, *arguments):
-    """The signals after the first, if the command gets one and then those of its children that are chosen."""
-    for _ in range(20):
-        with listening(*arguments) as (running, children):
-            chosen = then(running.pid, children)
-            began = time.monotonic()
-            running.send_signal(signal.SIGUSR1)
-            time.sleep(0.02)
-            for pid in chosen:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(pid, signal.SIGUSR1)
-            was_one_round = time.monotonic() - began < ROUND_S
-            assert running.stdout.readline() == "SIGUSR1\n"
-            heard = heard_to_the_end(running)
-        if was_one_round:  # Otherwise this test, held up, has sent two signals.
-            return heard
-    pytest.fail("this process is too slow to signal five others in one round")
-
-
-@pytest.mark.parametrize("then", [lambda _, children: children, lambda group, _: [-group]],
-                         ids=["each", "group"])
-def test_a_signal_that_is_sent_to_the_command_first_reaches_the_job_once(then):
-    assert heard_again(then) == ""
-
-
-def test_a_signal_to_each_process_reaches_a_job_outside_the_group_once():
-    assert heard_again(lambda _, children: children, "leaves") == ""
-
-
-@pytest.mark.parametrize("way", ["leaves", "detaches"])
-def test_a_signal_to_each_process_of_the_session_reaches_the_job_once(way):
-    assert heard_again(lambda ours, children: [pid for pid in children if os.getsid(pid) == ours], way) == ""
-
-
-def test_a_signal_that_has_left_the_command_out_does_not_cancel_a_later_one():
-    with subprocess.Popen([*judged(), sys.executable, "-c", LISTENER], stdout=subprocess.PIPE,
-                          text=True) as running:
-        running.stdout.readline()
-        children = children_of(running.pid)
-        for pid in children:
-            os.kill(pid, signal.SIGUSR1)
-        assert running.stdout.readline() == "SIGUSR1\n"
-        wait_until(lambda: not set(children[1:]) & set(children_of(running.pid)), what="it to be forgotten")
-        running.send_signal(signal.SIGUSR1)
-        assert running.stdout.readline() == "SIGUSR1\n"
-        running.send_signal(signal.SIGUSR2)
-
-
-def test_a_search_for_the_job_s_words_does_not_find_the_command_too():
-    with subprocess.Popen([*judged(), "sh", "-c", "echo; read solver"], stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE) as running:
-        running.stdout.readline()
-        assert Path(f"/proc/{running.pid}/cmdline").read_text().rstrip("\0").endswith("tidepool\0run\0--")
-
-
-@open_bug("nothing shows that the job has had it")
-def test_a_signal_to_only_the_command_and_the_job_reaches_the_job_once():
-    with listening() as (running, (solver, *_)):
-        running.send_signal(signal.SIGSTOP)  # A second signal would merge with one that is pending.
-        os.waitpid(running.pid, os.WUNTRACED)
-        for pid in running.pid, solver:
-            os.kill(pid, signal.SIGUSR1)
-        assert running.stdout.readline() == "SIGUSR1\n"
-        running.send_signal(signal.SIGCONT)
-        expect(heard_to_the_end(running) == "", "it came twice")
-
-
-def test_with_exec_the_job_is_the_only_process_and_gets_each_signal_once():
-    with subprocess.Popen([*judged([], "--exec"), sys.executable, "-c", LISTENER], stdout=subprocess.PIPE,
-                          text=True, start_new_session=True) as running:
-        running.stdout.readline()
-        assert Path(f"/proc/{running.pid}/task/{running.pid}/children").read_text() == ""
-        for send in os.kill, os.killpg:
-            send(running.pid, signal.SIGUSR1)
-            assert running.stdout.readline() == "SIGUSR1\n"
-        assert heard_to_the_end(running) == ""
-
-
-def test_signals_in_quick_succession_all_arrive():
-    with subprocess.Popen([*judged(), sys.executable, "-c", LISTENER], stdout=subprocess.PIPE,
-                          text=True) as running:
-        running.stdout.readline()
-        for sent in signal.SIGUSR1, signal.SIGINT, signal.SIGUSR2:
-            running.send_signal(sent)
-            if sent != signal.SIGUSR2:
-                await_taking(running, sent)
-        assert sorted(running.stdout.read().split()) == ["SIGINT", "SIGUSR1"]
 
 
 def test_open_mpi_may_be_given_a_list_of_variables(tmp_path):
@@ -530,10 +244,6 @@ def test_a_submitted_job_has_its_own_run_beside_a_site_s_list(shared_pool, tmp_p
     ended = launch(judged(["env", "ENVIRONMENT=BATCH", "PBS_JOBID=2", *mpirun]), 2, shared_pool, place,
                    "assert os.environ['A'] == '1:2'; start(2); put([0], rank)", HOME=tmp_path, **variables)
     assert ended.returncode == 0 and steps(shared_pool, place) == [[0]], ended.stderr
-
-
-def is_pending(pid, sent):
-    return int(Path(f"/proc/{pid}/status").read_text().split("ShdPnd:")[1].split()[0], 16) >> sent - 1 & 1
 
 
 def test_a_script_with_no_first_line_runs_as_in_a_shell(tmp_path):
