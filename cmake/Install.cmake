@@ -28,6 +28,7 @@ install(DIRECTORY ${PROJECT_BINARY_DIR}/python/ DESTINATION ${TIDEPOOL_INSTALL_P
   PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY docs examples DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/tidepool USE_SOURCE_PERMISSIONS
   PATTERN __pycache__ EXCLUDE)
+install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/tidepool)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME tidepool.conf)
 

@@ -101,6 +101,7 @@ def test_debian_package(package, main_job, tmp_path):
     run_program("dpkg-deb", "--extract", package, tmp_path / "root")
     [library] = (tmp_path / "root").rglob("libtidepool.so.?")
     assert os.access(library.with_name("tidepool-uplink"), os.X_OK)
+    assert (tmp_path / "root/usr/share/doc/tidepool/CHANGELOG.md").is_file()
     main_job(tmp_path / "root/usr")
 
 
