@@ -1,6 +1,7 @@
 """This release beside a next one, which has a new field and a new message."""
 
 import contextlib
+import json
 import signal
 
 import pytest
@@ -65,6 +66,23 @@ def test_jobs_of_both_releases_outlast_an_upgrade_a_way_back_and_a_second_upgrad
     save(job, 2)
     assert_published(pool.store, [0, 1, 2])
     assert len(reports) > 2 and all(report["ok"] for report in reports)
+
+
+def test_status_names_the_helpers_whose_release_differs_from_most(pool, later):
+    def await_alerts(program, expected):
+        def about_releases():
+            alerts = json.loads(run_program(program, "status", pool.file, "--json").stdout)["alerts"]
+            return [alert for alert in alerts if "of release" in alert]
+        wait_until(lambda: about_releases() == expected, what=f"the alerts {expected}")
+
+    this = run_program(TIDEPOOL, "--version").stdout.split()[1]
+    first, *between, last = HELPERS
+    pool.replace(later, first)
+    await_alerts(TIDEPOOL, [f"1 helper of release 99.0.0, while the others are of {this}: {first}"])
+    pool.replace(later, *between)
+    await_alerts(later, [f"1 helper of release {this}, while the others are of 99.0.0: {last}"])
+    pool.replace(later, last)
+    await_alerts(later, [])
 
 
 def test_an_upgrade_is_not_finished_while_an_earlier_helper_is_listed(pool, later):
