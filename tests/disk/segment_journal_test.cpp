@@ -292,6 +292,11 @@ TEST_F(SegmentJournalTest, StaysSmallWhileEntriesAreReleasedAndLeavesNothing) {
   EXPECT_THAT(files(), IsEmpty());
 }
 
+TEST_F(SegmentJournalTest, AnEntryLargerThanASegmentFreesItsRoomThoughNoneFollows) {
+  journal->release(append(noise(2 * kSegmentBytes)).value());
+  EXPECT_TRUE(run_until([&] { return files().empty(); }));
+}
+
 TEST_F(SegmentJournalTest, AReadOutlastsItsEntrysRelease) {
   for (uint64_t i = 0; i < 20; ++i) {
     const std::string text = noise(50'000, i);

@@ -196,6 +196,33 @@ def test_a_shared_disk_that_staging_has_filled_needs_no_deletion(shared_disk, ma
             client.close(timeout=0)
 
 
+@pytest.mark.parametrize("blocks_free", [1.5, 2.5], ids=["for one block", "for two copies of a block"])
+def test_a_next_step_leaves_the_helpers_though_their_shared_disk_has_room_only(
+        shared_disk, make_pool, tmp_path, blocks_free):
+    """Only storing its blocks frees room, so they go one by one, and no further block may take that room."""
+    blocks = 24  # Each helper is to store several.
+    pool, shim = make_pool(0), Shim(tmp_path / "rule")
+    pool.dir.mkdir()
+    (pool.dir / "helpers").symlink_to(shared_disk)
+    pool.run("up", "--helpers", 3, "--store", shared_disk / "store", env=os.environ | shim.variables)
+    shim.set(Call.WRITE, RunPattern(shared_disk / "store", "large", "0").steps, error=errno.ENOSPC)
+    field = tidepool.Field((32 * blocks, *BLOCK.shape[1:]), "float32", blocks, lossless=True)
+    with leaving_gaps(pool) as client:
+        run = client.open("large", fields={"f": field})
+        save_step(run, 0, blocks - 1)
+        save_step(run, 1, 1)
+        other = shared_disk / "other"
+        fill(other)
+        wait_until(lambda: not send(run, 1, 1) and "store is full" in tidepool.last_error(), what="a refusal")
+        os.truncate(other, other.stat().st_size - int(blocks_free * BLOCK.nbytes))
+        if blocks_free > 2:
+            assert not any(send(run, 0, blocks - 1) for _ in range(3))
+        shim.clear()
+        wait_until(lambda: send(run, 0, blocks - 1), timeout=60, what="room for the last block")
+        step = tidepool.results(str(shared_disk / "store"))["large"].wait(0, timeout=60)
+        assert np.array_equal(step["f"][-32:], BLOCK)
+
+
 @pytest.mark.parametrize("late", [0, 3], ids=["nothing is published", "all that was is deleted"])
 def test_a_store_keeps_room_for_a_step_that_waits_for_a_straggler(small_store, make_pool, late):
     """The staging space fills too."""

@@ -284,6 +284,8 @@ std::shared_ptr<Round> SegmentJournal::write_next_group() {
     has_found_no_room_ = written.error().value() == ENOSPC || written.error().value() == EDQUOT;
   } else if (segment_) {
     has_written_ = true;
+    // It is not kept as a spare, and on a full disk no next write may come to close it.
+    if (segment_->writer->offset() > segment_bytes_) segment_.reset();
   }
   if (is_on_reserve_ && !has_found_no_room_) is_on_reserve_ = !make_reserves();
   for (Append& append : group) {

@@ -158,7 +158,8 @@ std::map<RunId, WaitingBytes> WriteBack::to_pack() const {
 // An assembler asks for several steps at once. Only a run's oldest has the whole head start, from when it
 // becomes so, and thus runs take turns.
 void WriteBack::requeue(const StepName& step, Pending& pending) {
-  const Instant due = pending.resting || pending.due == Instant::max()
+  const bool awaits_its_pack = pending.limit.applies() && pending.bytes_in_packs > 0;
+  const Instant due = pending.resting || awaits_its_pack || pending.due == Instant::max()
                           ? Instant::max()
                           : pending.due + (pending.awaited && pending.behind ? kHeadStart / 2 : 0s);
   // A pack that could still grow waits out the burst in any case, or the store would get more files.
@@ -266,6 +267,11 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   pending.bytes_in_packs -= bytes;
   --writes_;
   written_.notify();
+  if (pending.limit.applies()) {
+    if (!holdings_.only_disk_is_short()) pending.limit.lift();
+    requeue(step, pending);
+    work_.notify();
+  }
   if (std::ranges::all_of(mine, is_gone)) co_return;
   put_back(pending, mine, next == Next::kAwaitBallast);
   pending.awaited |= awaited;
@@ -331,7 +337,13 @@ Task<WriteBack::Next> WriteBack::try_pack(StepName step, std::vector<HeldRef> mi
       written = {};
     }
   }
-  if (written && !std::ranges::all_of(mine, is_gone)) written = co_await write_pack(step, mine, awaited);
+  if (written && !std::ranges::all_of(mine, is_gone)) {
+    written = co_await write_pack(step, mine, awaited);
+    PackLimit& limit = pending_.at(step).limit;
+    if (written) limit.note_written(mine.size());
+    if (!written && written.error().code == Code::kNoSpace && holdings_.only_disk_is_short())
+      limit.note_no_space(mine.size());
+  }
   note_outcome(step, written, awaited);
   co_return Next::kRetry;
 }
@@ -380,7 +392,7 @@ std::vector<HeldRef> WriteBack::next_pack(const StepName& step, Pending& pending
   std::vector<HeldRef> unlike;
   const uint64_t most_bytes = std::min(kMostPackBytes, room_on_link());
   while (!pending.queue.empty() && bytes < most_bytes && read_back_bytes < most_read_back &&
-         index_bytes < kMostIndexBytes) {
+         index_bytes < kMostIndexBytes && mine.size() < pending.limit.most_records()) {
     const HeldRef held = std::move(pending.queue.front());
     pending.queue.pop_front();
     if (!mine.empty() && held->has_only_attributes != mine.front()->has_only_attributes) {

@@ -10,6 +10,7 @@
 #include "helper/hold/kept_copies.hpp"
 #include "helper/hold/late_files.hpp"
 #include "helper/hold/messages.hpp"
+#include "helper/hold/pack_limit.hpp"
 #include "helper/hold/pack_queue.hpp"
 #include "helper/hold/pack_rules.hpp"
 #include "helper/hold/pack_writer.hpp"
@@ -71,6 +72,7 @@ class WriteBack {
     bool behind = false;   // The step before it is awaited.
     bool resting = false;  // After a write that failed, or that must wait for ballast.
     int writers = 0;
+    PackLimit limit;
   };
 
   void enqueue(Pending& pending, const HeldRef& held);

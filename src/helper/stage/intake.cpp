@@ -91,7 +91,7 @@ Result<Depot::Room> Intake::find_room(const OfferPiece& offer, bool repairs, boo
   // A store that shares the disk may have filled it. Its last room is for users who have little.
   const bool is_short = depot_.holdings().only_disk_is_short();
   const NextStepLane::Terms terms{offer.raw.empty() ? depot_.holdings().lane_bytes() : 0,
-                                  is_short && allowances.has_little(user)};
+                                  is_short && allowances.has_little(user), is_short};
   if (repairs || depot_.store_is_down() || !lane_.admit(offer.step, bytes, terms)) return fail(fits.error());
   return Depot::Room::kInLane;
 }

@@ -13,6 +13,7 @@ bool NextStepLane::admit(const StepName& step, uint64_t bytes, Terms terms) {
     if (asking_.insert(step.run).second) scope_.spawn(ask(run));
     return false;
   }
+  if (terms.is_disk_short && has_bytes_of_(step)) return false;
   std::map<StepName, uint64_t>& steps = admitted_[run->owner];
   std::erase_if(steps, [this](const auto& item) { return !has_bytes_of_(item.first); });
   uint64_t all = bytes;

@@ -16,6 +16,8 @@ class NextStepLane {
   struct Terms {
     uint64_t most_bytes = 0;  // That one user may have in the lane. One piece always fits.
     bool may_begin = false;   // Also a step for which nothing of its run waits.
+    // What the helper has of the step may need the same room to be stored, however it came in.
+    bool is_disk_short = false;
   };
   // True if the piece may come. It never waits: it asks the run's ledger, for the sender's next attempt.
   bool admit(const StepName& step, uint64_t bytes, Terms terms);
