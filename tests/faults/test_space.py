@@ -347,7 +347,8 @@ def test_a_run_with_a_gap_that_fills_the_store_is_deleted_once_it_is_closed(smal
     with tidepool.connect(str(pool.file)) as client:
         save_step(open_noise(client, "next"), 0)
     tidepool.results(str(small_store / "store"))["next"].wait(0, timeout=30)
-    assert not RunPaths(small_store / "store", "large", "0").step_files()
+    wait_until(lambda: not RunPaths(small_store / "store", "large", "0").step_files(),
+               what="the helpers to remove the packs that they were writing")
 
 
 @pytest.mark.parametrize("ballast", [True, False], ids=["with ballast", "without"])
@@ -370,7 +371,8 @@ def test_a_local_pool_starts_though_its_store_takes_no_write(small_store, make_p
             pool.run("rm", "large", "--all")
         finally:
             closing.kill()
-    assert shutil.disk_usage(small_store).free > 10 * MIB
+    wait_until(lambda: shutil.disk_usage(small_store).free > 10 * MIB,
+               what="the helpers to remove the packs and ballast that they were writing")
 
 
 def test_a_local_pool_does_not_start_on_a_store_that_is_not_mounted(make_pool, tmp_path):
