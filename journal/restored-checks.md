@@ -122,3 +122,24 @@ A reader who had written none of 0c6dd022, 53abc16e and 8376e54b compared their 
 | `test_a_crashed_member_restarts_before_the_run_is_opened` | **Weaker.** It asserts the same, but no link is aside any more, and any helper's look ends its wait. A unit test has the link, with no packs. The case with the folder away was removed because the system [fails it now and then](bugs/restored-run-was-refused.md), which is listed as open |
 
 The same reader read 7f3fe3b0, the test of results that are shut when the pool starts. It is as strict: the whole check of who reads still runs for both folders, and only the wait before it is simpler.
+
+## The changes from 0.3.1 to 0.4.0
+
+A model that wrote none of them read `git diff 68db1369 11983f0c` for the fault tests that had lost lines.
+
+| Test | Verdict |
+|---|---|
+| `launches_test.cpp`, `launcher_test.cpp`, `test_default_runs.py`, `counted_job.cpp` | The pool's search for a launch was removed on purpose, and its tests with it. Launches that it once told apart are now refused or have a key, and each has a test. MPICH launches of one job that get one port are a [limit](../docs/limits.md) |
+| `test_run_command.py` | Stricter, but for three cases of removed behaviour: two of the look at Open MPI's settings, and a bare `TIDEPOOL_RUN`, which is now refused |
+| `test_drain_beside_a_loss.py` | Stricter. An expected failure passes, and the wait that another case showed is gone |
+| `test_unpublishable.py`, `test_steps_side_by_side.py` | As strict. The second counts one read fewer, since no index is read back, which a new case holds |
+| `sharded_store_test.cpp` | As strict. An emptied shard now fails each call on it, and not the opening of the store, on purpose |
+| `planted_bugs.toml`, `fake/store_workers.cpp`, `write_back.pml` | No planted bug went, and the fake and the model have more faults |
+| `epochs_world.pml` | It follows the new rules. The two cases that drop `READ_STORE` got larger bounds, and nothing showed that the whole model holds within those. It does, and `large.cases` now has that search |
+| `.ci/run`, `simulation/CMakeLists.txt` | Every test still runs, itself or within a sweep. `slow_start` and `starved_pool` must now pass, and `long_tail` and `full_link` have ceilings. The new `peak_unkept` stops at its first failure, so it has none |
+| `ABodyThatTheKernelIsStillSendingIsNoSilence` | As strict against its bug, which fails the write. An attempt that is cut short before one that succeeds is no longer counted |
+
+Of the checks that were weaker above, these are restored: 1,200 ranks, `slow_start`, the restart while a folder is away, and the ADIOS2 case `begun-anew`.
+A tombstone is excused only if the removal of that very entry failed or was late, and a pack after expiry only if it came after its step had gone.
+Two large loads still run alone, and the test of owners, the window's 40 s and the page's 30 s are unchanged.
+CI sweeps 500 seeds of `--histories`, so it never reaches seed 2799 of `expected_failures.txt`. That seed still fails as listed.
