@@ -1,7 +1,9 @@
 """`tidepool fsck` names what does not read whole, in a store or a backup."""
 
 import json
+import re
 import shutil
+import time
 
 import numpy as np
 import pytest
@@ -94,6 +96,24 @@ def test_a_bucket_is_checked(monkeypatch):
         assert faults(bucket.location, "jet") == []
         del bucket.objects[str(RunPaths(bucket, "jet", "first").manifest(1))]
         assert faults(bucket.location, "jet") == [("first", 50, True)]
+
+
+def test_a_long_check_shows_its_progress(monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        sample.write_store(bucket.location)
+        slow = str(RunPaths(bucket, "jet", "first").manifest(1))
+        bucket.before_answer = lambda _, key: key == slow and time.sleep(1.1)  # A line comes once a second.
+        done = run_tidepool("fsck", bucket.location, "jet", "--run", "first")
+    assert re.search(r"^jet/first: \d+ of \d+ steps$", done.stderr, re.MULTILINE), done.stderr
+    assert done.stdout.startswith("Whole: ")
+
+
+def test_a_bucket_of_another_ceph_tenant_is_asked_for_by_its_name(monkeypatch):
+    with serve_bucket(monkeypatch) as bucket:
+        asked = []
+        bucket.before_answer = lambda _, key: asked.append(key)
+        run_tidepool("fsck", bucket.location.replace("//bucket", "//project1:results"), check=False)
+    assert asked and all(key.startswith("project1:results") for key in asked), asked
 
 
 def test_a_stopped_pool_s_whole_steps_and_saved_blocks_are_checked(make_pool):
