@@ -15,7 +15,7 @@ import tidepool
 from support.build import run_program, run_tidepool
 from support.cluster import Cluster
 from support.layout import RunPaths
-from support.processes import free_port, is_stopped, wait_until
+from support.processes import free_port, is_stopped, send_signal, wait_until
 from support.small_run import EDGE, assert_published, field_at, open_run, save
 
 SEEDS = ("s1", "s2", "s3")
@@ -46,8 +46,7 @@ def ends_in_conflict(run, step):
 
 
 def signal_all(pool, number):
-    for pid in pool.pids():
-        os.kill(pid, number)
+    send_signal(number, pool.pids())
 
 
 def test_a_copied_pool_file_gets_a_conflict(twins):

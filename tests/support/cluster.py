@@ -9,7 +9,7 @@ import subprocess
 from support.build import TIDEPOOL
 from support.etcd import Etcd
 from support.local_pool import LocalPool
-from support.processes import free_port, wait_until
+from support.processes import free_port, send_signal, wait_until
 
 SEEDS = ("s1", "s2", "s3")
 
@@ -64,8 +64,8 @@ class Cluster(LocalPool):
             shutil.rmtree(self.dir / name)
 
     def signal(self, number, *names):
-        for name in names:
-            self.processes[name].send_signal(number)
+        processes = [self.processes[name] for name in names]
+        send_signal(number, [process.pid for process in processes if process.poll() is None])
 
     def kill(self):
         """Ends the helpers, and keeps their folders."""
@@ -76,7 +76,7 @@ class Cluster(LocalPool):
     def back_up(self):
         self.backups += 1
         backup = self.etcd_dir / f"backup{self.backups}"
-        self.etcd.process.send_signal(signal.SIGSTOP)
+        send_signal(signal.SIGSTOP, [self.etcd.process.pid])
         shutil.copytree(self.etcd_dir / "etcd", backup, ignore=shutil.ignore_patterns("*.tmp"))
         self.etcd.process.send_signal(signal.SIGCONT)
         return backup

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import signal
 import socket
 import time
@@ -32,6 +33,23 @@ def is_running(pid):
 
 def is_stopped(pid):
     return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
+
+
+def _has_a_thread_at_work(pid):
+    with contextlib.suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError):
+                if re.search(r"State:\t[RSD]", Path(f"/proc/{pid}/task/{thread}/status").read_text()):
+                    return True
+    return False
+
+
+def send_signal(number, pids):
+    """SIGSTOP takes effect some time after it is sent, so this waits until every thread has stopped."""
+    for pid in pids:
+        os.kill(pid, number)
+    if number == signal.SIGSTOP:
+        wait_until(lambda: not any(map(_has_a_thread_at_work, pids)), what="paused processes to stop")
 
 
 def pids_working_in(folder):
