@@ -14,11 +14,11 @@ import pytest
 import tidepool
 from support.bucket import serve_bucket
 from support.build import TIDEPOOL
+from support.copying import copy_in_use
 from support.processes import wait_until
 from support.writing import published, save
 
 FIELDS = {"u": tidepool.Field((4,), "float32", 1, lossless=True)}
-IN_FLUX = shutil.ignore_patterns(".probe*", ".tmp*")
 
 
 def files_in(folder):
@@ -50,7 +50,7 @@ def test_a_helper_that_has_a_shard_elsewhere_joins_unless_that_is_a_copy(make_po
     first, second, elsewhere = (tmp_path / name for name in ("first", "second", "elsewhere"))
     pool = make_pool(3, "--store", f"shards://{first}|{second}")
     if is_copy:
-        shutil.copytree(second, elsewhere, ignore=IN_FLUX)
+        copy_in_use(second, elsewhere)
     else:
         elsewhere.symlink_to(second)
     command = helper_command(pool, f"shards://{first}|{elsewhere}", tmp_path)
@@ -63,7 +63,7 @@ def test_a_helper_that_has_a_shard_elsewhere_joins_unless_that_is_a_copy(make_po
 @pytest.mark.skipif(os.geteuid() != 0, reason="a mount of its own takes root")
 def test_a_helper_that_has_a_copy_mounted_at_a_shard_s_place_is_refused(make_pool, tmp_path):
     pool = make_pool(3, "--store", f"shards://{tmp_path}/a|{tmp_path}/b")
-    copy = shutil.copytree(tmp_path / "b", tmp_path / "copy", ignore=IN_FLUX)
+    copy = copy_in_use(tmp_path / "b", tmp_path / "copy")
     command = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" "$1" && shift && exec "$@"', copy,
                tmp_path / "b", *helper_command(pool, pool.settings()["store"], tmp_path)]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as helper:
@@ -107,7 +107,7 @@ def test_a_running_pool_takes_a_new_store_at_its_stores_path_for_an_outage(make_
 
 def test_a_copy_that_was_made_while_the_pool_ran_is_refused_too(make_pool, tmp_path):
     pool = make_pool(3)
-    copy = shutil.copytree(pool.store, tmp_path / "copy", ignore=IN_FLUX)
+    copy = copy_in_use(pool.store, tmp_path / "copy")
     with subprocess.Popen(helper_command(pool, copy, tmp_path), stderr=subprocess.PIPE, text=True) as helper:
         has_joined = any("serving as" in line for line in helper.stderr)
         helper.kill()
@@ -119,7 +119,7 @@ def test_a_helper_that_joined_while_nobody_could_check_its_store_never_uses_it(m
     values = np.arange(4, dtype="float32")
     with tidepool.connect(pool.file) as client:
         sim = client.open("jet", fields=FIELDS)
-        copy = shutil.copytree(pool.store, tmp_path / "copy", ignore=IN_FLUX)
+        copy = copy_in_use(pool.store, tmp_path / "copy")
         before = files_in(copy)
         aside = pool.store.rename(pool.dir / "aside")
         command = helper_command(pool, copy, tmp_path)
@@ -142,7 +142,7 @@ def test_a_helper_that_joined_while_nobody_could_check_its_store_never_uses_it(m
 
 def test_a_paused_pool_is_not_ousted_by_a_helper_with_a_copy(make_pool, tmp_path):
     pool = make_pool(3)
-    copy = shutil.copytree(pool.store, tmp_path / "copy", ignore=IN_FLUX)
+    copy = copy_in_use(pool.store, tmp_path / "copy")
     pids = pool.helper_pids().values()
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)

@@ -3,7 +3,6 @@ another."""
 
 import contextlib
 import pickle
-import shutil
 import time
 
 import numpy as np
@@ -13,6 +12,7 @@ import xarray
 import tidepool
 from support import by_hand
 from support.bucket import serve_bucket
+from support.copying import copy_in_use
 from support.layout import RunPaths
 from support.writing import save
 
@@ -176,11 +176,11 @@ def test_an_earlier_copy_is_not_taken_for_the_run_that_went_on_from_it(pool):
         send(sim, 0, 1)
     pool.down()
     pool.up()
-    shutil.copytree(pool.store / "jet/spin", pool.store / "jet/r")
+    copy_in_use(pool.store / "jet/spin", pool.store / "jet/r")
     with job(pool, "jet") as sim:
         send(sim, 1, 1)
     by_hand.remove(pool.store / "jet/r")
-    shutil.copytree(pool.store / "jet/spin", pool.store / "jet/r")
+    copy_in_use(pool.store / "jet/spin", pool.store / "jet/r")
     for _ in "while the pool has the run", "afterwards":
         with pytest.raises(tidepool.Conflict, match="earlier copy"), job(pool, "jet"):
             pass

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from support.copying import copy_in_use
 from support.layout import RunPaths
 from support.processes import kill_and_wait, wait_until
 from support.writing import save
@@ -58,7 +59,7 @@ def spin_up(pool, steps):
 
 def copy_spin_up(pool):
     """The copy appears at once, so that no helper sees half of it."""
-    shutil.copytree(pool.store / "jet/spin", pool.dir / "copy").rename(pool.store / "jet/exp")
+    copy_in_use(pool.store / "jet/spin", pool.dir / "copy").rename(pool.store / "jet/exp")
 
 
 def happens(condition, seconds=30):
@@ -136,7 +137,7 @@ def test_a_helper_that_knows_an_abandoned_attempt_leaves_a_restored_run_alone(ma
     with job(pool, "r") as sim:
         send(sim, [0])
     let_leave()
-    shutil.copytree(home, tmp_path / "backup")
+    copy_in_use(home, tmp_path / "backup")
     with job(pool, "r") as sim:
         send(sim, [1])
         member = pool.helper_pids()[wait_until(lambda: send(sim, [2], [0]) or pool.ledger("jet"))[0]]

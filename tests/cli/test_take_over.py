@@ -11,6 +11,7 @@ from cli.test_folder_identity import assert_goes_on, cluster, leave_half_built, 
 from cli.test_killed_release import killed, migrate  # noqa: F401
 from support.bucket import serve_bucket
 from support.cluster import SEEDS
+from support.copying import copy_in_use
 from support.layout import RunPaths
 from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
@@ -239,7 +240,7 @@ def test_a_copy_that_lacks_only_a_killed_pool_s_last_step_is_refused(cluster, tm
     cluster.start(*SEEDS)
     run = open_run(cluster.file, run="r")
     await_counts(cluster)
-    old = shutil.copytree(cluster.store, tmp_path / "old", ignore=shutil.ignore_patterns(".tmp*"))
+    old = copy_in_use(cluster.store, tmp_path / "old")
     save(run, 0)
     assert_published(cluster.store, [0])
     cluster.kill()

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from support.copying import copy_in_use
 from support.folder_bucket import CREDENTIALS, serve_folder
 from support.layout import RunPaths
 from support.processes import wait_until
@@ -96,7 +97,7 @@ def test_the_store_alone_says_what_is_published(shared_pool, view, tmp_path):
     threads = ThreadPoolExecutor(1)
     with tidepool.connect(shared_pool.file) as client:
         sim = client.open("lags", "r", fields=FIELDS)
-        shutil.copytree(shared_pool.store, tmp_path / "copy")
+        copy_in_use(shared_pool.store, tmp_path / "copy")
         run = tidepool.results(view(shared_pool, shared_pool.file, tmp_path / "copy")[1])["lags"]
         step = threads.submit(run.wait, 0, 60)
         send(sim, 0)

@@ -10,6 +10,7 @@ import pytest
 
 import tidepool
 from support import by_hand
+from support.copying import copy_in_use
 from support.layout import RunPaths
 from support.processes import wait_until
 from support.windows import closed_windows
@@ -224,7 +225,7 @@ def test_a_follower_passes_over_the_snapshots_that_a_restored_run_had_dropped(po
 
 def test_a_copy_of_an_open_run_is_restored_with_a_warning(pool, tmp_path):
     send(pool, [0, 1], 10, half_step=2)
-    shutil.copytree(pool.store / "jet/r", tmp_path / "open")
+    copy_in_use(pool.store / "jet/r", tmp_path / "open")
     pool.down()
     assert "was open" not in pool.run("restore", "jet", "--from", pool.store / "jet/r", "--run", "a").stdout
     assert "was open" in pool.run("restore", "jet", "--from", tmp_path / "open", "--run", "b").stdout
