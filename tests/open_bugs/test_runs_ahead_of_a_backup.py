@@ -2,13 +2,12 @@
 
 import shutil
 
-import pytest
-
 import tidepool
+from cli.test_resends_after_a_take_over import put_back, run_ahead_of_a_backup
 from open_bugs.expecting import expect, open_bug
 from support.processes import wait_until
 from support.sized_runs import steps_of, write_step
-from support.small_run import assert_published, open_run, save
+from support.small_run import save
 
 
 def write(pool, sim, number):
@@ -31,47 +30,13 @@ def test_a_run_that_is_restored_into_an_older_store_leaves_no_alert(make_pool, c
     expect(not any("its ledger cannot be read" in alert for alert in alerts), str(alerts))
 
 
-def back_up_after_step_0(pool, backup):
-    save(open_run(pool.file, run="r"), 0)
-    assert_published(pool.store, [0])
-    pool.down()
-    shutil.copytree(pool.store, backup)
-    run = open_run(pool.up().file, run="r")
-    save(run, 1)
-    save(run, 2)
-    assert_published(pool.store, [0, 1, 2])
-    return run
-
-
-def put_back(pool, backup):
-    pool.store.rename(backup.with_name("damaged"))
-    backup.rename(pool.store)
-
-
-def is_saved(run, step):
+@open_bug("until a take-over, the store that has the step may only be away")
+def test_a_step_that_a_restored_store_lacks_is_refused_before_the_take_over(make_pool, tmp_path):
+    pool = make_pool()
+    run = run_ahead_of_a_backup(pool, tmp_path / "backup")
+    put_back(pool, tmp_path / "backup")
     try:
-        save(run, step)
+        save(run, 1)
     except tidepool.Conflict:
-        return False
-    return True
-
-
-@open_bug("the ledger's members answer from the digests that they remember")
-def test_a_step_that_a_restored_store_lacks_is_not_answered_saved(make_pool, tmp_path):
-    pool = make_pool()
-    run = back_up_after_step_0(pool, tmp_path / "backup")
-    put_back(pool, tmp_path / "backup")
-    pool.run("take-over")
-    # On a busy machine the members may once be too late with what they remember.
-    was_saved = any(is_saved(run, 1) for _ in range(5))
-    pool.kill()
-    expect(not was_saved or 1 in steps_of(pool), "step 1 was answered SAVED, and the store lacks it")
-
-
-def test_a_stopped_pool_asks_for_a_restore_of_a_run_that_is_ahead_of_its_store(make_pool, tmp_path):
-    pool = make_pool()
-    back_up_after_step_0(pool, tmp_path / "backup")
-    pool.down()
-    put_back(pool, tmp_path / "backup")
-    with pytest.raises(tidepool.Conflict, match="tidepool restore"):
-        save(open_run(pool.up().file, run="r"), 1)
+        return
+    expect(1 in steps_of(pool), "step 1 was answered SAVED, and the store lacks it")

@@ -56,6 +56,14 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
   expect_failure(long_tail fault_adds_under_two_seconds 9 --seeds 10 --long-tail)
   expect_failure(full_link fault_adds_under_two_seconds 20 --seeds 200 --full-link)
   expect_failure(starved_ranks send_is_answered_in_two_seconds 2 --seeds 2 --starved-ranks)
+  # Each listed seed, since it may lie beyond every sweep.
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS expected_failures.txt)
+  file(STRINGS expected_failures.txt listed)
+  foreach(line IN LISTS listed)
+    string(REGEX MATCH "^([a-z-]+) seed ([0-9]+) FAILED ([a-z_0-9]+)$" words "${line}")
+    string(REPLACE - _ name ${CMAKE_MATCH_1}_${CMAKE_MATCH_2})
+    expect_failure(${name} ${CMAKE_MATCH_3} 1 --first ${CMAKE_MATCH_2} --${CMAKE_MATCH_1})
+  endforeach()
   # The same for a bug whose seeds are dear or rare: the sweep ends at the first that fails.
   function(expect_first_failure name checks)
     add_test(NAME simulation.${name} COMMAND simulate --jobs 2 --most-failures 1 ${ARGN})

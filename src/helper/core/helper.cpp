@@ -125,6 +125,7 @@ class Helper::Parts {
   }
 
   Node& node() { return node_; }
+  Members& members() { return members_; }
   Analyst& analyst() { return analyst_; }
   UserMeter& users() { return user_reports_.meter(); }
   Assembler& assembler() { return assembler_; }
@@ -235,6 +236,7 @@ bool Helper::serving() const { return parts_->serving(); }
 std::optional<Error> Helper::refusal() const { return parts_->refusal(); }
 bool Helper::is_alone_without_store() const { return parts_->is_alone_without_store(); }
 void Helper::drain(std::function<void()> done) { parts_->drain(std::move(done)); }
+void Helper::note_take_over() { parts_->members().recent_digests().note_take_over(); }
 HelperReport Helper::report() const { return parts_->report(); }
 Node& Helper::node() { return parts_->node(); }
 Analyst& Helper::analyst() { return parts_->analyst(); }

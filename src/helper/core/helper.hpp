@@ -70,6 +70,8 @@ class Helper {
   // Refuses new work, passes on its records and ledgers and leaves the pool. After `done`, the process may
   // exit and its folder may be deleted, unless there is a refusal().
   void drain(std::function<void()> done);
+  // The store has been taken over, and may lack steps that were published.
+  void note_take_over();
   [[nodiscard]] HelperReport report() const;
   // For services that run beside it on its loop.
   [[nodiscard]] Node& node();

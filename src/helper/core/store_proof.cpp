@@ -6,6 +6,7 @@
 #include "common/store/identity.hpp"
 #include "common/store/shards.hpp"
 #include "helper/ledger/look_up.hpp"
+#include "helper/node/ended_peer.hpp"
 
 namespace tp {
 namespace {
@@ -23,11 +24,7 @@ constexpr Duration kMissedForCertain = 3s;
 
 constexpr const char* kRestarted = "the helper has restarted";
 
-// A name that does not resolve, or a machine with no route to it, says nothing of the helper there.
-bool shows_an_end(const Error& error) {
-  const auto is = [&](int number) { return error.message.ends_with(std::system_category().message(number)); };
-  return error.message == kRestarted || is(ECONNREFUSED) || is(ECONNRESET);
-}
+bool shows_an_end(const Error& error) { return error.message == kRestarted || shows_a_closed_port(error); }
 
 // Always a new name in a folder that exists, so that no cache can say that it is absent.
 std::string key_of(ProofFile file) { return fmt::format(".probe-{:016x}", file.number); }

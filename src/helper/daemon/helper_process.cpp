@@ -132,6 +132,13 @@ Task<> count_while_in_use(Node& node, LateStore& store) {
   }
 }
 
+// For a helper that `tidepool take-over` could not reach.
+Task<> pass_on_take_overs(Loop& loop, LateStore& store, Helper& helper) {
+  for (;; co_await sleep(loop, 500ms)) {
+    if (store.take_news_of_take_over()) helper.note_take_over();
+  }
+}
+
 // The new incarnation waits outside the pool, like any other that starts without the store. A wait for a twin
 // ends by itself, and after a power loss all that boot late would drain to the first two.
 Task<> stand_aside_without_store(EventLoop& loop, Helper& helper, const LateStore& store,
@@ -219,6 +226,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, LateStore& store, co
   const StopSignals signals(loop, drain);
   scope.spawn(drain_when_unfit(loop, store, drain));
   scope.spawn(count_while_in_use(helper.node(), store));
+  scope.spawn(pass_on_take_overs(loop, store, helper));
   scope.spawn(stand_aside_without_store(loop, helper, store, leaving));
   scope.spawn(announce_when_serving(loop, helper, config, store, leaving));
   scope.spawn(stop_when_refused(loop, helper));

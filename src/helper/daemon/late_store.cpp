@@ -104,6 +104,7 @@ void LateStore::keep_counting(const std::stop_token& stop, Store& store) {
   constexpr int kMostIdlePeriods = 360;
   const auto on_raised = [this](CountFile file) {
     const std::scoped_lock lock(mutex_);
+    if (file.follows_a_take_over) is_taken_over_ = true;
     count_ = std::move(file);
   };
   for (int idle = 0; !stop.stop_requested(); ++idle) {

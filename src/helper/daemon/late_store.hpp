@@ -38,6 +38,8 @@ class LateStore final : public ForwardingStore {
   void note_pool_is_in_use() { is_to_rise_ = true; }
   // The oldest helper also raises the counts of the shards.
   void note_is_oldest(bool is_oldest);
+  // True once for each take-over that it finds in the store.
+  [[nodiscard]] bool take_news_of_take_over() { return is_taken_over_.exchange(false); }
   // These two calls also work in a store that takes no write, and so cannot be checked.
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
   Result<std::vector<StoreEntry>> list(const std::string& folder) override;
@@ -74,6 +76,7 @@ class LateStore final : public ForwardingStore {
   bool is_due_ = false;                  // The next look at the count.
   std::atomic<bool> is_to_rise_ = true;  // At the next look.
   std::atomic<bool> is_oldest_ = false;
+  std::atomic<bool> is_taken_over_ = false;
   std::atomic<bool> may_be_a_clone_;
   std::atomic<bool> awaits_a_twin_ = false;
   std::optional<ShardCounts> shard_counts_;  // If the store has shards. Only the opener's thread sets it.

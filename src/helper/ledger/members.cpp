@@ -17,10 +17,6 @@ Task<> free_by_degrees(Loop& loop, Acceptor spent) {
 }  // namespace
 
 Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) {
-  node_.rpc.serve<Recall>(Access::kPoolKey, [this](const Recall& request, const Caller& caller) {
-    if (node_.directory.run(request.step.run)) recent_digests_.note(request.step, request.read);
-    caller.reply(recent_digests_.find(request.step, request.slots));
-  });
   node_.serve(this, &Members::on_prepare);
   node_.serve(this, &Members::on_accept);
   node_.serve(this, &Members::on_published);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "helper/ledger/member.hpp"
+#include "helper/ledger/recent_digests.hpp"
 #include "helper/node/disk_watch.hpp"
 
 namespace tp {
@@ -37,7 +38,7 @@ class Members {
     return member.notes().suspect && disk_failing();
   }
   // What it answers a Recall from.
-  DigestMemory& recent_digests() { return recent_digests_; }
+  RecentDigests& recent_digests() { return recent_digests_; }
   // These two give tombstones too, and nothing that has yet to be read back in full.
   [[nodiscard]] Copies all() const;
   [[nodiscard]] Copies of_run(const RunId& run) const;
@@ -103,7 +104,7 @@ class Members {
   // The last that this incarnation has dropped. An install that comes again must not make one intact again.
   std::set<ConfigId> dropped_;
   std::deque<ConfigId> dropped_by_age_;
-  DigestMemory recent_digests_;
+  RecentDigests recent_digests_{node_};
   std::vector<std::function<void(const RunId&)>> observers_;
   DiskWatch disk_watch_{node_, journal_, "votes", [this] { return any_entry(); }, [this] { suspect_all(); }};
   Scope scope_;

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "helper/ledger/recent_digests.hpp"
 #include "helper/node/step_clocks.hpp"
 #include "helper/node/traffic.hpp"
 #include "helper/node/user_meter.hpp"
@@ -19,7 +20,7 @@ struct PublisherParts {
   Proposer& proposer;
   Assembler& assembler;
   StepClocks& clocks;
-  DigestMemory& digests;
+  RecentDigests& digests;
   TrafficLog& traffic;
   UserMeter& users;
 };

@@ -217,7 +217,7 @@ Result<> advance_count(const fs::path& folder, const PoolFile& pool, Store& stor
       .and_then(check_is_same)
       .and_then([&] { return write_note(folder, next); })
       .map([&] {
-        on_raised({next.key(), next.stamp});
+        on_raised({next.key(), next.stamp, is_taken_over && note->has_value()});
       })
       .and_then([&] { return forget_earlier_runs(folder); })
       .and_then([&] { return last.count > 0 ? store.remove(last.key()) : Result<>(); });

@@ -26,6 +26,7 @@ Result<FileStamp> stamp_in(Store& store, const std::string& key);
 struct CountFile {
   std::string key;
   FileStamp stamp;
+  bool follows_a_take_over = false;  // There has been one since the last count.
 };
 
 // One look. False is no proof of a copy, since the count may have risen: ask has_count().

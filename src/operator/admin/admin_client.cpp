@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/protocol/take_over.hpp"
 #include "operator/admin/services.hpp"
 
 namespace tp {
@@ -308,6 +309,10 @@ Result<RevokeTokens::Reply> AdminClient::revoke(const RevokeTokens& request) {
 std::vector<Result<RevokeTokens::Reply>> AdminClient::revoke_on(const std::vector<Address>& helpers,
                                                                 const RevokeTokens& request) {
   return ask_each<RevokeTokens>(helpers, 3s, {}, request);
+}
+
+std::vector<Result<NoReply>> AdminClient::tell_of_take_over(const std::vector<Address>& helpers) {
+  return ask_each<StoreTakenOver>(helpers, 10s);
 }
 
 Result<SeenRun> AdminClient::see_run(const SeeRun& request) {

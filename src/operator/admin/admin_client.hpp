@@ -51,6 +51,8 @@ class AdminClient {
   Result<RevokeTokens::Reply> revoke(const RevokeTokens& request);
   std::vector<Result<RevokeTokens::Reply>> revoke_on(const std::vector<Address>& helpers,
                                                      const RevokeTokens& request);
+  // One answer from each of these helpers, in order.
+  std::vector<Result<NoReply>> tell_of_take_over(const std::vector<Address>& helpers);
   // These four wait for as long as the helper is at work.
   Result<SeenRun> see_run(const SeeRun& request);
   Result<Printout> remove_results(const RemoveResults& request);

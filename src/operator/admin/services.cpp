@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <random>
+#include <ranges>
 
 #include "common/net/event_loop.hpp"
 #include "common/store/identity.hpp"
@@ -140,12 +141,21 @@ Result<std::vector<std::string>> let_moved_helpers_in(const PoolFile& pool) {
   return ids;
 }
 
+Result<std::map<std::string, Address>> list_helpers_in_etcd(const PoolFile& pool, Duration patience) {
+  return rows_in_etcd(pool, keys::kHelpers, patience).map([](const Rows& rows) {
+    std::map<std::string, Address> helpers;
+    for (const KvChange& row : rows) {
+      const Result<HelperEntry> entry = deserialize<HelperEntry>(bytes_of(row.value.value_or("")));
+      if (entry && entry->state != HelperState::kLost) helpers[entry->identity.id] = entry->identity.address;
+    }
+    return helpers;
+  });
+}
+
 std::vector<Address> helpers_in_etcd(const PoolFile& pool) {
+  const Result<std::map<std::string, Address>> helpers = list_helpers_in_etcd(pool, 1s);
   std::vector<Address> addresses;
-  for (const KvChange& row : rows_in_etcd(pool, keys::kHelpers, 1s).value_or(Rows())) {
-    const Result<HelperEntry> entry = deserialize<HelperEntry>(bytes_of(row.value.value_or("")));
-    if (entry && entry->state != HelperState::kLost) addresses.push_back(entry->identity.address);
-  }
+  if (helpers) std::ranges::copy(std::views::values(*helpers), std::back_inserter(addresses));
   return addresses;
 }
 

@@ -1,6 +1,8 @@
 // An operator's way to a pool's services.
 #pragma once
 
+#include <map>
+
 #include "helper/setup/services.hpp"
 
 namespace tp {
@@ -20,7 +22,9 @@ Result<> name_store_in_etcd(const PoolFile& pool);
 // Lets in the helpers that wait because their folders have moved, and returns their ids. Blocks.
 Result<std::vector<std::string>> let_moved_helpers_in(const PoolFile& pool);
 
-// Where the helpers that etcd lists can be reached. None if it does not answer within a second, or the file
+// Where the helpers that etcd lists can be reached, by their ids. Blocks.
+Result<std::map<std::string, Address>> list_helpers_in_etcd(const PoolFile& pool, Duration patience);
+// Only those addresses. None if it does not answer within a second, or the file
 // is a token.
 std::vector<Address> helpers_in_etcd(const PoolFile& pool);
 

@@ -1,0 +1,15 @@
+// What `tidepool take-over` says to each helper.
+#pragma once
+
+#include "common/async/rpc.hpp"
+
+namespace tp {
+
+// The store may now lack steps that were published. The answer means that the helper vouches for none of them.
+struct StoreTakenOver {
+  static constexpr uint16_t kType = 171;
+  using Reply = NoReply;
+  MSGPACK_DEFINE()
+};
+
+}  // namespace tp
