@@ -5,7 +5,7 @@
 
 namespace tp {
 
-// The store may now lack steps that were published. The answer means that the helper vouches for none of them.
+// The store may now lack steps that were published. A helper answers once it has forgotten them.
 struct StoreTakenOver {
   static constexpr uint16_t kType = 171;
   using Reply = NoReply;

@@ -28,7 +28,8 @@ Result<Digests> read_digests(Store& store, const RunRef& run, StepIndex step, bo
                 digests.error().message);
   }
   // Without the operator's word, the store that has the step may only be away.
-  if (!digests && is_taken_over && is_damage(digests.error()) && has_step(store, declaration.id, step) == false) {
+  if (!digests && is_taken_over && is_damage(digests.error()) &&
+      has_step(store, declaration.id, step) == false) {
     return fail(Code::kConflict,
                 "{} has published a step that the store has lacked since it was taken over. Use another run "
                 "name, or close the run and bring it back from the backup with `tidepool restore`",

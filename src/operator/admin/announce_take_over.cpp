@@ -22,8 +22,8 @@ Result<> announce_take_over(const PoolFile& pool, const std::map<std::string, Ad
   if (silent.empty()) return {};
   return fail(Code::kUnavailable,
               "the store is taken over, but these helpers did not answer: {}. One that is paused or cut off "
-              "may answer SAVED for a step that the store now lacks. Wake or end them, and repeat the command "
-              "before you send any step again. If their machines are off, there is nothing more to do",
+              "may answer SAVED for a step that the store now lacks. Wake or end them, and repeat the "
+              "command before you send any step again. If their machines are off, there is no more to do",
               fmt::join(silent, ", "));
 }
 
