@@ -188,7 +188,10 @@ def test_a_shared_disk_that_staging_has_filled_needs_no_deletion(shared_disk, ma
         for step, block in itertools.product(range(100), range(BLOCKS)):
             if not any(send(run, step, block) for _ in range(3)):
                 break
-        assert step > 8 and shutil.disk_usage(shared_disk).free > 4 * MIB
+        assert "staging space is full" in tidepool.last_error()
+        # A share of nine steps. Senders avoid a slow helper, and are refused once the others are full.
+        assert max(map(disk_use, shared_disk.glob("h*/records"))) >= 9 * BLOCKS * BLOCK.nbytes * 2 / 3
+        assert shutil.disk_usage(shared_disk).free > 4 * MIB
         shim.clear()
         tidepool.results(str(shared_disk / "store"))["large"].wait(step - 1, timeout=30)
     finally:
