@@ -107,10 +107,10 @@ def test_a_straggler_passes_blocks_that_a_quota_keeps_in_its_uplink(make_pool, c
 
 
 def test_ballast_grows_with_a_field_that_is_seldom_due(make_pool, connect):
-    pool, every = make_pool(), 10
+    """It looks while the run is in use, since the ballast may go once that is parked."""
+    pool, every = make_pool(3, "--staging-limit", 4 * MIB), 10  # So that the blocks are stored at once.
     sim = connect(pool.file).open("jet", fields={"f": tidepool.Field((8 * MIB,), "uint32", 32, every=every)})
     for step in range(0, 9 * every, every):
         sim.put(step, "f", 0, (0,), random_words(MIB))
     sim.flush(60)
-    pool.down()
-    assert step_ballast(pool.store) >= 24 * MIB
+    wait_until(lambda: step_ballast(pool.store) >= 24 * MIB, 60, "three times what lies ahead")
