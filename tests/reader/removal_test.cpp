@@ -1,5 +1,8 @@
 #include "results/reader/removal.hpp"
 
+#include <condition_variable>
+#include <mutex>
+
 #include "common/store/claims.hpp"
 #include "fixture.hpp"
 #include "results/reader/series.hpp"
@@ -46,6 +49,48 @@ TEST_F(Removal, OfStepsWithGapsListsTheMarksOnce) {
   EXPECT_EQ(remove_published(run, steps, false)->steps, 20);
   EXPECT_LT(store->entries_listed, 40);
   EXPECT_EQ(run.steps()->size(), 20);
+}
+
+// A pack's removal fails unless that of each other step's begins while it waits.
+class GatheringRemovals final : public WatchedStore {
+ public:
+  static constexpr size_t kSteps = 4;
+  using WatchedStore::WatchedStore;
+
+  [[nodiscard]] size_t calls_at_once() const override { return kSteps; }
+  Result<> remove(const std::string& key) override {
+    std::unique_lock lock(mutex_);
+    if (key.ends_with(layout::kPackSuffix)) {
+      if (++packs_ == kSteps) gathered_.notify_all();
+      if (!gathered_.wait_for(lock, std::chrono::seconds(30), [this] { return packs_ >= kSteps; }))
+        return fail(Code::kTimeout, "the removals take turns");
+    }
+    return WatchedStore::remove(key);
+  }
+  Result<bool> create(const std::string& key, const Buffers& contents) override {
+    const std::scoped_lock lock(mutex_);  // The base class counts changes.
+    return WatchedStore::create(key, contents);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable gathered_;
+  size_t packs_ = 0;
+};
+
+TEST_F(Removal, OfSeveralStepsGoesSideBySideWhereTheStoreAllows) {
+  constexpr StepIndex kSteps = GatheringRemovals::kSteps;
+  const RunId id = small_run("0", 0, kSteps + 1).id();
+  uint64_t bytes = 0;
+  for (StepIndex step = 0; step < kSteps; ++step)
+    bytes += store->list(layout::step_folder(id, step))->front().size;
+  const tp::Run run = Reader(std::make_shared<GatheringRemovals>(folder)).run("sim").value();
+  const StepRange steps{0, kSteps};
+  const Result<Removed> removed = remove_published(run, {&steps, 1}, true);
+  ASSERT_TRUE(removed) << removed.error().message;
+  EXPECT_EQ(removed->bytes, bytes);
+  EXPECT_EQ(store->list(layout::steps_folder(id))->size(), 1);
+  EXPECT_TRUE(read_whole(run, 10 * kSteps));
 }
 
 TEST_F(Removal, MakesAnExportBeginAgain) {

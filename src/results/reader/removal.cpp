@@ -64,6 +64,24 @@ Result<> remove_files(const Run& run, const StepRange& steps, Removed& removed,
   return {};
 }
 
+// For steps whose deletion is recorded, so that their order does not matter. Each takes several round trips,
+// and a run may publish one in less time than that.
+Result<> remove_files_side_by_side(const Run& run, std::span<const StepIndex> steps, Removed& removed) {
+  constexpr size_t kMostListings = 64;  // Each takes a thread and a socket, and a step has one on each shard.
+  const size_t at_once =
+      std::clamp<size_t>(kMostListings / run.store().parts().size(), 1, run.store().calls_at_once());
+  std::mutex mutex;
+  return for_each_in_parallel(steps.size(), at_once, [&](size_t at) {
+    Removed own;
+    const Indexes indexes = removed.undigested.contains(steps[at]) ? Indexes::kStay : Indexes::kGo;
+    Result<> done = remove_files(run.store(), run.id(), steps[at], own, indexes);
+    const std::scoped_lock lock(mutex);
+    removed.bytes += own.bytes;
+    if (own.away) removed.away = own.away;
+    return done;
+  });
+}
+
 // An attribute's value has its step's index in its name too.
 bool is_numbered(const std::string& name) {
   const std::optional<AttributeFile> file = attribute_file_named(name);
@@ -296,10 +314,8 @@ Result<Removed> remove_ranges(const Run& run, std::span<const StepRange> steps, 
         })
         .map([&] { return removed; });
   }
-  for (const StepIndex step : each) {
-    removed.steps += has_tombstone(*sizes, step) ? 0 : 1;
-    if (done && !removed.unrecorded) done = remove_files(run.store(), run.id(), step, removed);
-  }
+  for (const StepIndex step : each) removed.steps += has_tombstone(*sizes, step) ? 0 : 1;
+  if (done && !removed.unrecorded) done = remove_files_side_by_side(run, each, removed);
   return done.and_then([&] { return with_attributes_pruned(run, steps, removed); });
 }
 
