@@ -38,6 +38,7 @@ class FakeShards final : public Workers, public Store, private Shards {
   }
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
     if (key.ends_with(".pack")) ++pack_reads;
+    if (key.ends_with(".pack")) pack_bytes_asked_for += size;
     return ask(home_of(key)).and_then([&] { return files_.read(key, offset, size); });
   }
   Result<> remove(const std::string& key) override {
@@ -50,6 +51,7 @@ class FakeShards final : public Workers, public Store, private Shards {
   Result<bool> confirm(const std::string& key) override {
     return ask(home_of(key)).map([&] { return !unconfirmed.contains(key); });
   }
+  bool agrees_first() override { return is_like_a_bucket; }
   Result<Shards*> shards() override { return static_cast<Shards*>(this); }
 
   [[nodiscard]] size_t requests() const {
@@ -62,6 +64,8 @@ class FakeShards final : public Workers, public Store, private Shards {
   Shard catalog;
   std::set<std::string> unconfirmed;
   size_t pack_reads = 0;
+  uint64_t pack_bytes_asked_for = 0;
+  bool is_like_a_bucket = false;  // Several manifests can then be under way.
 
  private:
   [[nodiscard]] std::vector<ShardInfo> known() const override {

@@ -75,6 +75,7 @@ struct Pool {
     }
     StageTimes times(process, process.now());
     Result<Publication> outcome = co_await assembler.publish(entry, step, votes, pipeline, times);
+    serial_times[step] = times.serial();
     outcomes.insert_or_assign(step, std::move(outcome));
   }
   // As its run's oldest, unless it is given a pipeline.
@@ -118,6 +119,7 @@ struct Pool {
   std::set<size_t> have_let_go;  // Of their records, and of their word.
   std::map<StepIndex, size_t> notices;
   std::map<StepIndex, Result<Publication>> outcomes;
+  std::map<StepIndex, Duration> serial_times;
   Analyst analyst{node, {}};
   Assembler assembler{node, analyst, 1000};
   Scope scope;
@@ -200,6 +202,52 @@ TEST(IllShards, AShardThatDiesWhileAStepWaitsForItsTurnIsNotNamed) {
   EXPECT_THAT(pool.named_files(1), Each(Not(HasSubstr("@2"))));
 }
 
+TEST(IllShards, AShardThatDiesAfterAStepHasAskedItAheadOfItsTurnIsNotNamed) {
+  using Gate = PublishPipeline::Gate;
+  Pool pool;
+  pool.store.is_like_a_bucket = true;
+  const auto pipeline = std::make_shared<PublishPipeline>(pool.process, 0);
+  pool.begin(2, pipeline);
+  pool.wait(5s);
+  const size_t requests = pool.store.all[kIll].requests;
+  pipeline->pass(Gate::kDated, 0);
+  pool.wait(600ms);
+  EXPECT_EQ(pool.store.all[kIll].requests, requests + 1);
+  pool.store.all[kIll].is_silent = true;
+  pipeline->pass(Gate::kDated, 1);
+  pipeline->pass(Gate::kVisible, 1);
+  pool.wait(5s);
+  EXPECT_EQ(pool.error_of(2), "shard 2 does not answer");
+}
+
+// Of steps that are prepared, and have waited for step 0.
+void release_a_backlog(Pool& pool, StepIndex steps, Duration shards_latency) {
+  pool.store.is_like_a_bucket = true;
+  const auto pipeline = std::make_shared<PublishPipeline>(pool.process, 0);
+  for (StepIndex step = 1; step <= steps; ++step) pool.begin(step, pipeline);
+  pool.wait(5s);
+  for (FakeShards::Shard& shard : pool.store.all) shard.latency = shards_latency;
+  pipeline->pass(PublishPipeline::Gate::kDated, 0);
+  pipeline->pass(PublishPipeline::Gate::kVisible, 0);
+}
+
+TEST(IllShards, ABacklogOnBusyShardsTakesLessThanARoundTripForEachStep) {
+  constexpr StepIndex kSteps = 24;
+  Pool pool;
+  release_a_backlog(pool, kSteps, 400ms);
+  pool.wait(kSteps * 400ms / 2);
+  EXPECT_TRUE(pool.is_published(kSteps));
+}
+
+TEST(IllShards, BusyShardsGiveAnAssemblerNoReasonToYieldTheLead) {
+  Pool pool;
+  release_a_backlog(pool, 1, 400ms);
+  pool.store.catalog.latency = 30ms;
+  pool.wait(5s);
+  EXPECT_GE(pool.serial_times.at(1), 30ms);
+  EXPECT_LT(pool.serial_times.at(1), 100ms);
+}
+
 TEST(IllShards, AnAnalysisGivesWayIfAShardFallsSilentUnderIt) {
   Pool pool(6, kHolders, true);
   pool.begin(0);
@@ -239,6 +287,15 @@ TEST(IllShards, APackThatNobodyTellsOfIsFoundBesideASilentShard) {
   pool.store.all[10].is_silent = true;
   EXPECT_TRUE(pool.publishes(0, 200ms));
   EXPECT_THAT(pool.named_files(0), ::testing::Contains("3@3.pack"));
+}
+
+TEST(IllShards, ASearchAsksForLittleOfASmallPack) {
+  Pool pool;
+  pool.have_let_go = {3};
+  pool.write_pack(3, 0, 3);
+  ASSERT_TRUE(pool.publishes(0, 200ms));
+  EXPECT_EQ(pool.store.pack_reads, 1);
+  EXPECT_LE(pool.store.pack_bytes_asked_for, 16 << 10);
 }
 
 TEST(IllShards, APackThatNobodyVouchesForIsWrittenAgain) {

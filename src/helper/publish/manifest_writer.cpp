@@ -79,6 +79,10 @@ Result<> sweep_step(Store& store, const StepName& step) {
   });
 }
 
+auto first_unshown(const std::vector<std::string>& files, const ShardCalls::Shown& shown) {
+  return std::ranges::find_if(files, [&](const std::string& file) { return !shown.files.contains(file); });
+}
+
 }  // namespace
 
 Result<bool> find_published(Store& store, const StepName& step) {
@@ -150,10 +154,12 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
   job.times.mark(StageTimes::kManifest);
 
   co_await pipeline.reach(Gate::kVisible, step.step, agrees_first ? kMostAgreedAhead : 0);
+  const Instant arrived = node_.loop.now();
+  co_await ask_shards_ahead(job);
   const bool may_date = co_await pipeline.reach(Gate::kDated, step.step);
   if (!may_date) co_return Outcome::kDroppedOut;
   job.times.mark(StageTimes::kQueue);
-  const Result<> answering = co_await check_shards(job);
+  const Result<> answering = co_await check_shards(job, std::max(arrived, pipeline.last_dated()));
   if (!answering) co_return fail(answering.error());
   job.manifest->run = step.run.uid;
   const int64_t date = job.manifest->published_unix_ms = node_.date_unix_ms();
@@ -172,7 +178,7 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
     co_return Outcome::kDroppedOut;
   }
   job.times.mark(StageTimes::kQueue);
-  last_write_ = node_.loop.now();
+  const Instant turn = last_write_ = node_.loop.now();
   const auto keep_date_true = [&]() -> Task<Result<>> {
     const int64_t now = node_.date_unix_ms();
     if (!encoded->bytes || (encoded->files && now - date <= kMostEarlyDateMs)) co_return Result<>();
@@ -187,6 +193,9 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
       co_await node_.in_store(Lane::kControl, in_folder_of(step.run, create_manifest), step, encoded->bytes);
   if (!created) co_return fail(created.error());
   job.times.mark(StageTimes::kManifest);
+  // The rest overlaps, and waits for busy shards and threads as it would in any helper. To yield the lead for
+  // that would only throw away the steps that are prepared.
+  if (agrees_first) job.times.set_serial(node_.loop.now() - turn);
   if (*created) {
     pipeline.pass(Gate::kVisible, step.step);
     std::ignore = co_await keep_date_true();  // The create may have hung.
@@ -202,11 +211,36 @@ Task<Result<ManifestWriter::Outcome>> ManifestWriter::create_in_turn(Job& job) {
   co_return *created ? Outcome::kCreated : Outcome::kWasThere;
 }
 
-// Copies go once the step is published, so a shard that has died while the step waited must not be named.
-Task<Result<>> ManifestWriter::check_shards(Job& job) {
+bool ManifestWriter::must_ask_shards(const Job& job, Instant turn) const {
+  return shards_.has_several() && !job.manifest->files.empty() && job.shown <= turn - kShownLately;
+}
+
+// If each step asked only in its turn, a run that is behind would publish one step for each round trip to its
+// slowest shard, and might never catch up. So those that are next ask meanwhile. A failure is left to the
+// turn.
+Task<> ManifestWriter::ask_shards_ahead(Job& job) {
+  constexpr auto kDated = PublishPipeline::Gate::kDated;
+  PublishPipeline& pipeline = *job.pipeline;
   const std::vector<std::string>& files = job.manifest->files;
-  if (!shards_.has_several() || files.empty() || job.shown > node_.loop.now() - kShownLately)
-    co_return Result<>();
+  while (pipeline.has(job.step.step) && pipeline.next_at(kDated) < job.step.step) {
+    const StepIndex ahead = pipeline.next_at(kDated);
+    if (must_ask_shards(job, node_.loop.now())) {
+      const Result<ShardCalls::Shown> shown =
+          co_await shards_.show(job.step, files, ShardCalls::Patience::kUntilLate);
+      if (!shown || shown->doubt || first_unshown(files, *shown) != files.end()) {
+        job.shown = Instant::min();
+        break;
+      }
+      job.shown = shown->since;
+    }
+    co_await pipeline.reach(kDated, ahead + 1);
+  }
+}
+
+// Copies go once the step is published, so a shard that has died while the step waited must not be named.
+Task<Result<>> ManifestWriter::check_shards(Job& job, Instant turn) {
+  const std::vector<std::string>& files = job.manifest->files;
+  if (!must_ask_shards(job, turn)) co_return Result<>();
   // The next attempt can have a late shard's records packed again. If it could not, the shard may be only
   // slow.
   using enum ShardCalls::Patience;
@@ -218,8 +252,7 @@ Task<Result<>> ManifestWriter::check_shards(Job& job) {
   if (shown && shown->doubt) put_off_[run] = job.step.step;
   if (!shown) co_return fail(shown.error());
   if (shown->doubt) co_return fail(*shown->doubt);
-  const auto gone =
-      std::ranges::find_if(files, [&](const auto& file) { return !shown->files.contains(file); });
+  const auto gone = first_unshown(files, *shown);
   co_return gone == files.end() ? Result<>() : fail(Code::kUnavailable, "its shard does not show {}", *gone);
 }
 

@@ -35,7 +35,9 @@ class ManifestWriter {
 
   Task<> see_through(std::shared_ptr<Job> job, Inbox<Result<Outcome>> done);
   Task<Result<Outcome>> create_in_turn(Job& job);
-  Task<Result<>> check_shards(Job& job);
+  Task<> ask_shards_ahead(Job& job);
+  Task<Result<>> check_shards(Job& job, Instant turn);
+  [[nodiscard]] bool must_ask_shards(const Job& job, Instant turn) const;
   Task<bool> tidy_shards(Sweep& sweep);
   Task<> sweep_later(std::shared_ptr<Sweep> sweep);
   Task<> tidy_now(std::shared_ptr<Sweep> sweep);

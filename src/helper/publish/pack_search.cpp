@@ -10,10 +10,17 @@ constexpr size_t kIndexesAtOnce = 16;  // Of each shard.
 
 enum class Proof : uint8_t { kTold, kToAskFor, kNotNeeded };
 
+// An index is a small part of its pack. A guess that fetched small packs whole would load the shards most
+// when steps have waited, and their writers have left.
+uint64_t guess_index_bytes(uint64_t pack_bytes) {
+  return std::clamp<uint64_t>(pack_bytes / 16, uint64_t{16} << 10, uint64_t{256} << 10);
+}
+
 Result<FoundPack> read_pack(Store& store, const StepName& step, const PackWord& pack, Proof proof) {
   const std::string key = layout::step_file(step.run, step.step, pack.name);
-  Result<std::vector<PackEntry>> entries =
-      pack.index.empty() ? read_pack_index(store, key) : decode_pack_envelopes(bytes_of(pack.index));
+  Result<std::vector<PackEntry>> entries = pack.index.empty()
+                                               ? read_pack_index(store, key, guess_index_bytes(pack.size))
+                                               : decode_pack_envelopes(bytes_of(pack.index));
   if (!entries && entries.error().code == Code::kCorrupt) return FoundPack{pack.name, {}, true};
   if (!entries) return fail(entries.error());
   std::erase_if(*entries, [&](const PackEntry& entry) { return !entry.fits_in(pack.size); });

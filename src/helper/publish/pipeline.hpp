@@ -25,7 +25,7 @@ class PublishPipeline {
 
   // The step before `first` must be visible. `earlier` may be the run's last pipeline.
   PublishPipeline(Loop& loop, StepIndex first, const PublishPipeline* earlier = nullptr)
-      : unknown_steps_(first), moved_(loop) {
+      : loop_(loop), unknown_steps_(first), moved_(loop) {
     next_.fill(first);
     if (earlier == nullptr || earlier->next_at(Gate::kVisible) != first) return;
     unknown_steps_ = earlier->unknown_steps_;
@@ -42,6 +42,7 @@ class PublishPipeline {
   }
   void pass(Gate gate, StepIndex step) {
     next_.at(static_cast<size_t>(gate)) = step + 1;
+    if (gate == Gate::kDated) last_dated_ = loop_.now();
     if (gate == Gate::kVisible) {
       marks_ = marks_through(step);
       given_marks_.erase(step);
@@ -83,6 +84,8 @@ class PublishPipeline {
 
   [[nodiscard]] bool has(StepIndex step) const { return step < end_; }
   [[nodiscard]] StepIndex next_at(Gate gate) const { return next_.at(static_cast<size_t>(gate)); }
+  // When a step last passed that gate.
+  [[nodiscard]] Instant last_dated() const { return last_dated_; }
 
  private:
   [[nodiscard]] Marks marks_through(StepIndex step) const {
@@ -93,7 +96,9 @@ class PublishPipeline {
     return marks;
   }
 
+  Loop& loop_;
   std::array<StepIndex, 3> next_{};
+  Instant last_dated_ = Instant::min();
   StepIndex end_ = std::numeric_limits<StepIndex>::max();
   std::map<StepIndex, std::optional<Digest>> told_;
   std::map<StepIndex, Marks> given_marks_;

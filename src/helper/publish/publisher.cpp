@@ -200,8 +200,7 @@ void Publisher::note_visible(Attempt& attempt) {
   if (pipeline_->has(attempt.step)) {  // Or else it has yielded already.
     if (lead_.rank_of(position_) != 0) node_.count("step_published_by_backup");
     const bool is_behind = member_->acceptor().open_steps() > 2;
-    notice.handoff =
-        lead_.after_step(position_, attempt.times.of(StageTimes::kManifest), is_behind, node_.loop.now());
+    notice.handoff = lead_.after_step(position_, attempt.times.serial(), is_behind, node_.loop.now());
   }
   const bool goes_on = notice.handoff && !notice.handoff->yields;
   if (notice.handoff && !goes_on) {

@@ -35,6 +35,11 @@ class StageTimes {
   [[nodiscard]] Duration of(Stage stage) const { return times_.at(stage); }
   [[nodiscard]] Duration total() const { return last_ - began_; }
 
+  // The assembler's own calls that the next step had to wait for: all those for the manifest, unless it says
+  // otherwise.
+  [[nodiscard]] Duration serial() const { return serial_.value_or(of(kManifest)); }
+  void set_serial(Duration time) { serial_ = time; }
+
   void count_in(Node& node) const {
     for (size_t i = 0; i < times_.size(); ++i) node.count(kCounters.at(i), times_.at(i) / 1us);
   }
@@ -54,6 +59,7 @@ class StageTimes {
   Instant began_;
   Instant last_;
   std::array<Duration, kCounters.size()> times_{};
+  std::optional<Duration> serial_;
 };
 
 }  // namespace tp
