@@ -41,3 +41,4 @@ A rank that finds its cores busy looks again after twice that wait, and after 20
 | `links-fast` | | 0.36, 0.33, 0.35 | 0.34, 0.34, 0.30 |
 
 A link that has become slow since the last burst costs up to 0.2 s of records that leave at full size, once.
+The generator's bursts [have become slower](why-bursts-got-slower.md) by this rule, since its ranks shrink ahead, at no cost to the burst.

@@ -124,7 +124,7 @@ Three changes were each taken out of 0d287eed. The four builds took turns, alway
 | The journal's sync on a thread of its own, as before 341badcd | 0.55, 0.46, 0.55 | 0.60, 0.64, 0.72 | 0.70, 0.64, 0.82 |
 
 This names no cause. In `burst` the ranges overlap. In `drain` three unrelated changes each gain about 0.17 s, which suggests that running first costs that much. None reaches the 0.43 to 0.53 s that 68db1369 had on another VM.
-The new rule for shrinking was not tried. It is the next suspect, since ranks spend a fifth less CPU in these bursts, and files are a sixth larger.
+The new rule for shrinking was not tried. It is the next suspect, since ranks spend a fifth less CPU in these bursts, and files are a sixth larger. It [proved to be the cause](why-bursts-got-slower.md).
 
 ## Live consumers, and what was not timed
 
