@@ -8,6 +8,7 @@ import signal
 import pytest
 
 import tidepool
+from support.cluster import SEEDS
 from support.processes import is_stopped, kill_and_wait, wait_until
 from support.sized_runs import write_step
 from support.small_run import assert_published, open_run, save
@@ -99,6 +100,25 @@ def test_a_step_is_refused_if_the_backup_is_from_before_its_run_was_last_opened(
     # The rank may first hear that the folder is no longer its run's.
     with pytest.raises((tidepool.Conflict, tidepool.Closed), match="Use another run name"):
         save(run, 1)
+
+
+def test_a_step_is_refused_if_its_run_has_been_closed_since_the_take_over(make_pool, backup):
+    pool = make_pool()
+    run = run_ahead_of_a_backup(pool, backup)
+    put_back(pool, backup)
+    pool.run("take-over")
+    pool.run("close", "jet", "--run", "r")
+    assert_refused(run, 2)
+
+
+def test_a_step_is_refused_by_helpers_that_have_started_since_the_take_over(cluster, backup):
+    run_ahead_of_a_backup(cluster, backup)
+    put_back(cluster, backup)
+    cluster.run("take-over")
+    cluster.start("n1", "n2", "n3")
+    cluster.drain(*SEEDS)
+    cluster.start(*SEEDS)
+    assert_refused(open_run(cluster.file, run="r"), 2)
 
 
 def test_a_take_over_reaches_helpers_whose_etcd_is_down(make_pool, backup):

@@ -26,7 +26,7 @@ class AfterATakeOver : public ::testing::Test {
     node.rpc.call(node.peers.link(node.self.address), Recall{step, {0}}, {},
                   [&](auto answer) { reply = std::move(answer); });
     world.scheduler.run_for(2s);
-    EXPECT_TRUE(reply || reply.error().code == Code::kNotFound);
+    EXPECT_TRUE(reply);
     return reply && !reply->empty();
   }
 

@@ -261,8 +261,7 @@ struct Published {
   MSGPACK_DEFINE(to, published, blocks, handoff)
 };
 
-// Asks for digests of a published step. The answer is empty if the helper does not remember them, and
-// kNotFound instead once it has heard of a take-over of the store.
+// Asks for digests of a published step. The answer is empty if the helper does not remember them.
 struct Recall {
   static constexpr uint16_t kType = 41;
   using Reply = std::vector<BlockDigest>;

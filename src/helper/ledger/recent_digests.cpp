@@ -22,9 +22,7 @@ bool is_seen_in_store(Store& store, const StepName& step) {
 RecentDigests::RecentDigests(Node& node) : node_(node) {
   node_.rpc.serve<Recall>(Access::kPoolKey, [this](const Recall& request, const Caller& caller) {
     if (node_.directory.run(request.step.run)) note(request.step, request.read);
-    const Recall::Reply found = memory_.find(request.step, request.slots);
-    if (found.empty() && take_overs_ > 0) return caller.refuse({Code::kNotFound, "the store was taken over"});
-    caller.reply(found);
+    caller.reply(memory_.find(request.step, request.slots));
   });
   node_.rpc.serve<StoreTakenOver>(Access::kPoolKey, [this](StoreTakenOver /*news*/, const Caller& caller) {
     note_take_over();

@@ -3,6 +3,7 @@
 #include "common/format/layout.hpp"
 #include "common/store/manifest_marks.hpp"
 #include "common/store/results.hpp"
+#include "common/store/take_overs.hpp"
 #include "helper/ledger/folder_copies.hpp"
 #include "helper/ledger/messages.hpp"
 
@@ -17,7 +18,7 @@ bool is_shown_to_be_published(Store& store, const RunId& run, StepIndex step) {
          has_file(store, layout::manifest(run, step)) == true;
 }
 
-Result<Digests> read_digests(Store& store, const RunRef& run, StepIndex step, bool is_taken_over) {
+Result<Digests> read_digests(Store& store, const RunRef& run, StepIndex step) {
   const Declaration& declaration = run->declaration;
   Result<std::optional<Digests>> digests = read_step_digests(store, declaration, step);
   // A deletion may have come between the reads of its manifest and its index.
@@ -28,7 +29,7 @@ Result<Digests> read_digests(Store& store, const RunRef& run, StepIndex step, bo
                 digests.error().message);
   }
   // Without the operator's word, the store that has the step may only be away.
-  if (!digests && is_taken_over && is_damage(digests.error()) &&
+  if (!digests && is_damage(digests.error()) && was_taken_over(store) == true &&
       has_step(store, declaration.id, step) == false) {
     return fail(Code::kConflict,
                 "{} has published a step that the store has lacked since it was taken over. Use another run "
@@ -50,10 +51,8 @@ Task<Result<Digests>> recall_digests(Node& node, RunRef run, StepIndex step, std
   const Inbox<Answer<Recall::Reply>> answers(node.loop);
   const Recall request{{run->declaration.id, step}, std::move(slots)};
   for (const Identity& member : ledger.members) node.ask(member.address, request, kRecallPatience, answers);
-  bool is_taken_over = false;
   for (size_t awaited = ledger.members.size(); awaited > 0; --awaited) {
     const Answer<Recall::Reply> answer = co_await answers;
-    if (!answer.result && answer.result.error().code == Code::kNotFound) is_taken_over = true;
     if (!answer.result || answer.result->size() != request.slots.size()) continue;
     Digests digests;
     for (const auto& [slot, digest] : *answer.result) digests[slot] = digest;
@@ -61,7 +60,7 @@ Task<Result<Digests>> recall_digests(Node& node, RunRef run, StepIndex step, std
     co_return digests;
   }
   node.count("commit_answered_from_manifest");
-  Result<Digests> stored = co_await node.in_store(Lane::kControl, read_digests, run, step, is_taken_over);
+  Result<Digests> stored = co_await node.in_store(Lane::kControl, read_digests, run, step);
   // In a slow store this answer comes too late, and so would that to every retry.
   if (stored && stored->size() <= DigestMemory::kWidestStep) {
     Recall news{request.step};

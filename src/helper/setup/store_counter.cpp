@@ -8,6 +8,7 @@
 #include "common/store/results.hpp"
 #include "common/store/shard_markers.hpp"
 #include "common/store/store_root.hpp"
+#include "common/store/take_overs.hpp"
 #include "helper/setup/allegiance.hpp"
 #include "helper/setup/earlier_holdings.hpp"
 #include "helper/setup/folder_notes.hpp"
@@ -18,8 +19,6 @@ namespace tp {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr const char* kTakeOvers = ".pools/take-overs";
 
 struct StoredCount {
   std::string pool;
