@@ -58,3 +58,6 @@ A pool with no run in use counts only once an hour, so there it is an hour, and 
 
 The default is safe. Within 10 s the helpers have counted in S, so they refuse R when it is back, until `take-over`. The pool deletes nothing in R. A step that is missing reads as damage, and a run whose folder lacks its last published step publishes no further one and takes no new job.
 The exceptions are a step that was already drafted when the store changed, and a shard that goes back by itself: the run then goes on, and the missing files read as damage.
+
+**Tried against the limit,** by a second reader, on paper. A bucket's version ids and ETags, and a file system's id, are in the snapshot too. A count in etcd for each write is unknown to S only if a write came between, and would stop publishing with etcd.
+To keep blocks for a further 10 s moves the age that passes, and saves no write of an operator. The limit stands. The 10 s and the hour are choices, as said above, and no part of the proof.

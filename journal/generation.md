@@ -64,3 +64,6 @@ A clone of running machines, with their memory, never starts. Each twin then has
 
 The default is safe as far as it can be. A clone that reaches a member of the first pool refuses the run. A first pool that reaches the store again leaves within 10 s, and keeps its folders. A step is published only once.
 The same holds for `take-over` while the first pool lives and cannot reach the store.
+
+**Tried against the limit,** by a second reader, on paper. A hypervisor often gives a clone a new hardware UUID or generation id, so on such machines "byte for byte" is too strong, and a folder that noted the UUID would look moved. That was not built.
+It would not end the case: a container may show none, and a clone may keep its original's. Nor does it help a clone with its memory, which can acknowledge before it looks. To have every boot wait for `take-over` would leave a pool down after each power loss. The limit stands.

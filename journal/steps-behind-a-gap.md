@@ -13,6 +13,8 @@ Let a simulation leave out one block of step 0, and send all of step 1. Three pr
 The first contradicts each of the others, whatever the service does. It could escape only by not acknowledging a block until its step and all earlier ones are complete, and then every rank would wait
 for its peers. The pool keeps the second and third, since a reader cannot detect a breach of those. It keeps the blocks too: they are published if the gap is filled, and `salvage` gives them out.
 
+**Tried against the limit,** by a second reader, on paper. Publishing step 0 with its hole marked breaks the second promise. Counting it as deleted breaks the first, and refuses a block that was only late. Showing step 1 under another name is what `salvage` does. The limit stands.
+
 ## A rank that is far ahead
 
 A rank that never waits for a stalled peer has its blocks acknowledged without end, and by the above none can be published or dropped. Any finite pool must refuse one at last, and only the peer can end

@@ -34,3 +34,5 @@ BUSY is safe there. A retry is SAVED if its values are the rival's, and a confli
 
 Two ways round were weighed against this argument. IN_DOUBT only where the roster shows another writer fails, since the rival may open the run after this process last heard of the roster.
 A lease on each block, which a rival must wait out, makes the rival's SAVED wait for a paused process, or rests on clocks.
+
+**Tried against the limit,** by a second reader, on paper. A rank could read the block's vote before each BUSY. That would mend a pool that is only full, at a request for each refusal, but gets no answer from a silent one, which the test has. The store does not have the block yet, and the rival may be on another machine. The limit stands.

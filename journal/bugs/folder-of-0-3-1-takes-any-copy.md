@@ -24,3 +24,5 @@ A marker that is younger than the note is a copy, however complete. So such a st
 A copy passes if it has all those runs and steps and shows no later birth: a snapshot, one on a file system without birth times, or one that is older than the note. It may lack later packs, or runs of which no helper has an entry any more.
 A pool whose store is the real one must go on, and a snapshot that is made at the instant of the kill gives the same answers. This is the case of [a store that goes back between two counts](../counts-in-the-store.md#what-has-no-fix), with the same defaults.
 A pool that has drained before the upgrade holds no blocks.
+
+**Tried against the limit,** by a second reader, on paper. The helpers' journals might name packs that an older snapshot lacks, which would refuse some more copies. The snapshot from the instant of the kill has those too, and that release can no longer be made to leave a mark. The limit stands.

@@ -21,3 +21,5 @@ pool copy them as well.
 
 **What is left.** Two losses before the repair has ended destroy a block, and no repair can change that. Two copies, or one parity, hold enough for one loss; when both disks go in the same instant, the bytes are nowhere. With k copies the same is true of k losses,
 and the promise is for one. Nor can the window be zero: the survivor must first learn of the loss and send the bytes. `test_both_holders_are_lost_at_once_after_the_acknowledgement` is expected to fail.
+
+**Tried against the limit,** by a second reader, on paper. The bytes may still be with the sender, which [repairs some losses](../repair-from-the-sender.md). But a job may exit once `flush` has returned, so that narrows the case and does not end it. To acknowledge only what is in the store is a third copy, and stops sends while the store is down. The limit stands.

@@ -23,6 +23,8 @@ and refuse more blocks in every burst. No limit helps a thread that gets no CPU 
 
 **Test.** `test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds` holds 300 ranks to the promise. `test_a_rank_with_a_thousandth_of_a_core_is_answered_within_two_seconds` is expected to fail.
 
+**Tried against the limit,** by a second reader, on paper. Another thread or the uplink can have the answer ready in time, but the call returns only when its own thread runs. The library cannot raise that thread's priority without a privilege, nor lift its cgroup's quota. The limit stands.
+
 ## A starved uplink was taken for a dead one
 
 Once [the uplink kept to its job's cores](../uplink-keeps-to-its-job.md), that test failed now and then with 300 ranks, once after 8 s. The uplink was one thread among 600, and silent for over 0.5 s. Each rank then started an uplink of its own, on the same core.
