@@ -191,6 +191,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [What one history and quick drains cost](cost-of-one-history-and-quick-drains.md)
 - [Ill stores, losses at the peak and derived fields, timed](ill-stores-losses-and-derived-fields-timed.md)
 - [This release timed against 68db1369](timed-against-the-last-release.md)
+- [Catching up on busy shards](catching-up-on-busy-shards.md)
 - [Why bursts got slower where links do not limit](why-bursts-got-slower.md)
 - [Figures of earlier builds](figures-of-earlier-builds.md)
 - [Swings on one machine](scale-one-machine.md)

@@ -111,6 +111,7 @@ One whole run of 0d287eed, which was stopped after its last tenth, so its backlo
 
 Two more things are unexplained. What leaves the shards and is no finished read grows from 0.2 of their links to 0.5, so a backlog may feed itself.
 And the files grow by about 3,500 in every tenth, though 4,582 steps were published and all but 600 of them should have expired. Expiry may have fallen behind too.
+[Counting the requests](catching-up-on-busy-shards.md) later explained both.
 
 ## Looking for what slowed `burst` and `drain`
 
