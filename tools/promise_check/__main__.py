@@ -31,7 +31,8 @@ def conduct(options: argparse.Namespace, name: str) -> None:
     # All that the drill starts or mounts ends with these namespaces. The shell reaps orphans.
     command = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc",
                "timeout", options.seconds + 400, "sh", "-c", '"$@"; exit', "sh",
-               sys.executable, HERE / "conductor.py", options.build, minio, folder, name,
+               sys.executable, HERE / "conductor.py", options.build,
+               options.next or options.build / "bin/tidepool", minio, folder, name,
                options.seed * 100 + list(DRILLS).index(name), options.seconds]
     environment = {**os.environ, "PYTHONPATH": str(options.build / "python"), "OPENBLAS_NUM_THREADS": "1"}
     with (folder / "conductor.log").open("w") as log:
@@ -55,6 +56,8 @@ def describe(record: list[Event]) -> None:
     used = collections.Counter(name for _, name in highest.elements())
     print(f"  Paths used, at least: {tally(used)}")
     print(f"  Steps compared: {len(steps)}")
+    if computed := only("computed", record):
+        print(f"  Computed steps compared: {tally(collections.Counter(step['run'] for step in computed))}")
     if sizes := [round(step["shrunk_to"], 2) for step in steps if step.get("shrunk_to")]:
         print(f"  Shrinking left of each burst: {sizes}")
 
@@ -67,10 +70,11 @@ def judge(folder: Path) -> list[Breach]:
     breaches, (wait, end) = checker.breaches, checker.backlog
     print(f"  A backlog took up to {wait:.0f} s after its faults, "
           f"with the cores {checker.idle_share(end - wait, end):.0%} idle")
-    if folder.name == "folder" and all(breach.kind == "late" for breach in breaches):
-        import forgeries  # It needs the build's Python package.
-        missed = forgeries.uncaught(record)
-        print(f"  Forgeries caught: {len(forgeries.FORGERIES) - len(missed)} of {len(forgeries.FORGERIES)}")
+    import forgeries  # It needs the build's Python package.
+    planted = forgeries.FOR_DRILL.get(folder.name)
+    if planted and all(breach.kind == "late" for breach in breaches):
+        missed = forgeries.uncaught(record, planted)
+        print(f"  Forgeries caught: {len(planted) - len(missed)} of {len(planted)}")
         breaches += [Breach("rig", "a forgery is caught", rule) for rule in missed]
     for kind, rule in sorted({(breach.kind, breach.rule) for breach in breaches}):
         texts = [breach.text for breach in breaches if (breach.kind, breach.rule) == (kind, rule)]
@@ -83,6 +87,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="tools/promise_check", description=__doc__)
     parser.add_argument("build", type=lambda text: Path(text).resolve(), help="the build folder")
     parser.add_argument("--out", type=lambda text: Path(text).resolve(), help="a new folder for the records")
+    parser.add_argument("--next", type=lambda text: Path(text).resolve(), metavar="PROGRAM",
+                        help="the `tidepool` to upgrade to; without it, helpers restart from the same one")
     parser.add_argument("--drills", nargs="+", choices=DRILLS, default=list(DRILLS), metavar="NAME",
                         help=", ".join(DRILLS))
     parser.add_argument("--seed", type=int, default=1, help="chooses the faults, but not how they interleave")

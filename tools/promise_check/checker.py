@@ -11,6 +11,9 @@ from values import Key, is_loud, keys, step_index, step_number
 LIMIT_S = 2
 PUBLISHING_LIMIT_S = 10  # The manual allows "several seconds" beside a faulty helper.
 RECOVERY_S = 6  # After a fault of the store, as for a MinIO that starts again.
+QUOTA_S = 4  # The manual says that a change applies in about 2 s.
+PAST_QUOTA = 24  # Blocks: those under way, and the first that each helper gets after a pause.
+OVER_QUOTA = "is over the quota"
 UNANSWERED = {"got": None, "at": math.inf, "took": 0, "note": ""}
 
 
@@ -43,6 +46,9 @@ class Checker:
                 self.breach("stuck", "a program ends well", f"{event}")
         for run in self.drill.runs:
             self.check_run(run, [event for event in record if event.get("run") == run.name])
+        for usage in only("usage", record):
+            if usage["reported"] != usage["measured"]:
+                self.breach("wrong", "usage is the length of the files", f"{usage}")
         sequel = [event for event in only("content", record) if event["label"] == "sequel"]
         if self.drill.backup and [event["wrong"] for event in sequel] != [[]]:
             self.breach("stuck", "a restored store takes new runs", f"{sequel}")
@@ -89,6 +95,10 @@ class Checker:
         for key, these in calls.items():
             self.check_times(run, f"{run.name} {key}", these)
         self.check_lag(run, calls, visible)
+        self.check_quota(run, [call for these in calls.values() for call in these])
+        for name, steps in run.products.items():
+            due = [step_number(index) for index in range(0, self.last[run.name] + 1, steps)]
+            self.check_product(name, due, [event for event in self.record if event.get("run") == name])
         if self.drill.backup:
             self.check_copies(run, events, contents, visible)
 
@@ -105,9 +115,52 @@ class Checker:
         for error in only("unreadable", events):
             if run.keep_if and error["kind"] == "Missing":
                 continue  # It was dropped meanwhile.
-            if error["kind"] in ("Corrupt", "Missing") or not self.store_was_ill(error["since"], error["at"]):
-                self.breach("wrong", "P1 a listed step reads", f"{run.name}: {error}")
+            self.check_read_error(error)
         return visible
+
+    def check_read_error(self, error: Event) -> None:
+        if error["kind"] in ("Corrupt", "Missing") or not self.store_was_ill(error["since"], error["at"]):
+            self.breach("wrong", "P1 a listed step reads", f"{error}")
+
+    def check_product(self, name: str, due: list[int], events: list[Event]) -> None:
+        """Derived steps and windows are published once and in order, and none is ever dropped."""
+        computed = {event["step"]: event for event in only("computed", events)}
+        if list(computed) != due:
+            self.breach("stuck", "every computed step is published", f"{name}: {len(computed)} of {len(due)}")
+        for step in computed.values():
+            if step["wrong"]:
+                self.breach("wrong", "computed values are right", f"{step}")
+        count = 0
+        for seen in only("seen", events):
+            count = max(count, len(seen["steps"]))
+            if seen["steps"] != due[:count]:
+                self.breach("wrong", "computed steps have no gaps", f"{name} listed {seen['steps']}")
+        for read in only("read", events):
+            if computed.get(read["step"], {}).get("digest") != read["digest"]:
+                self.breach("wrong", "a computed step never changes", f"{read}")
+        for error in only("unreadable", events):
+            self.check_read_error(error)
+
+    def low_quotas(self, run: Run, start: float, end: float) -> list[Event]:
+        return [fault for fault in self.during(start - QUOTA_S, end)
+                if fault["kind"] == "quota low" and run.has_quota]
+
+    def check_quota(self, run: Run, calls: list[Event]) -> None:
+        """While the store is ill, helpers go by the last quota that they read."""
+        for call in calls:
+            if OVER_QUOTA not in call["note"] or self.low_quotas(run, call["start"], call["at"]):
+                continue
+            text = f"{run.name} {call['key']}: {call['note']}"
+            if not run.has_quota:
+                self.breach("wrong", "a quota binds only its user", text)
+            elif not self.drill.overlapping and not self.store_was_ill(call["start"] - QUOTA_S, call["at"]):
+                self.late("sends go on after a raise", text, call["start"], call["at"])
+        for low in only("quota", self.record) if run.has_quota else []:
+            let_in = [call for call in calls if call["got"] == "SAVED" and not call["again"]
+                      and low["since"] + QUOTA_S < call["start"] and call["at"] < low["at"]
+                      and not self.store_was_ill(low["since"], call["at"])]
+            if len(let_in) > PAST_QUOTA:
+                self.late("a quota stops sends", f"{len(let_in)} were saved", low["since"], low["at"])
 
     def check_store(self, run: Run, events: list[Event], contents: dict[int, Event]) -> None:
         [listed] = [event for event in only("listed", events) if event["label"] == "store"]
@@ -165,7 +218,8 @@ class Checker:
                 self.late("P4 no IN_DOUBT", text, *span)
         first = [call for call in timed if not call["again"]]
         stall = sum(call["took"] for call in first)
-        if self.drill.bounds_stalls and not run.is_burst and stall > LIMIT_S:
+        if (self.drill.bounds_stalls and not run.is_burst and stall > LIMIT_S
+                and not self.low_quotas(run, first[0]["start"], first[-1]["at"])):
             self.late("P6 saved in 2 s", f"{name} waited {stall:.2f} s ({first[0]['note']})",
                       first[0]["start"], first[-1]["at"])
 

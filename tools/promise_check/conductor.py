@@ -10,10 +10,12 @@ import time
 import urllib.request
 from pathlib import Path
 
+import products
 import reader
-from drills import DRILLS, SEQUEL
+from drills import DRILLS, SEQUEL, USER
 from faults import Faults
 from machines import PORT, Machine, Pool, Process, shell
+from operations import Operator
 from record import Log, now, only, read_log, until
 from values import step_number
 from writer import Rank
@@ -29,6 +31,7 @@ class Conductor:
         self.folder, self.drill, self.log = folder, DRILLS[name], Log(folder / "conductor.jsonl")
         self.pool = Pool(build, minio, folder, self.drill)
         self.backup = self.pool.folder / "backup"
+        self.command("token", USER)
         wide, narrow = Machine(), Machine()
         narrow.limit(None if self.drill.helper_link else BURST_LINK)
         self.start = now() + 3
@@ -133,14 +136,16 @@ class Conductor:
     def have_ended(self) -> bool:
         ended = {event["run"] for event in only("seen", read_log(self.folder / "reader.jsonl"))
                  if event["state"] == "finished"}
-        return len(ended) == len(self.drill.runs) and not any(rank.runs() for rank in self.ranks)
+        return len(ended) == len(self.drill.simulations) and not any(rank.runs() for rank in self.ranks)
 
-    def run(self, seed: int, seconds: float) -> None:
+    def run(self, seed: int, seconds: float, next_release: Path) -> None:
         for task in self.watch, self.watch_cores, self.count_events:
             threading.Thread(target=task, daemon=True).start()
         time.sleep(3)
         faults = Faults(self.pool, self.ranks, self.log, seed, self.start, self.start + seconds)
         lanes = faults.lanes() + [threading.Thread(target=self.back_up, args=(faults,))] * self.drill.backup
+        operator = Operator(faults, next_release)
+        lanes += operator.lanes()
         for lane in lanes:
             lane.start()
         time.sleep(seconds)
@@ -157,11 +162,15 @@ class Conductor:
         self.reader.kill()
         for run in self.drill.runs:
             reader.survey(self.log, "store", self.pool.store, run)
+            products.survey(self.log, self.pool.store, run, read_log(self.folder / "conductor.jsonl"))
+        if self.drill.reshards:
+            self.command("fsck")
+            operator.measure_usage()
         if self.drill.backup:
             self.restore()
         self.log("end")
 
 
 if __name__ == "__main__":
-    build, minio, folder, name, seed, seconds = sys.argv[1:]
-    Conductor(Path(build), minio, Path(folder), name).run(int(seed), float(seconds))
+    build, next_release, minio, folder, name, seed, seconds = sys.argv[1:]
+    Conductor(Path(build), minio, Path(folder), name).run(int(seed), float(seconds), Path(next_release))

@@ -3,6 +3,9 @@
 from dataclasses import dataclass, field
 from typing import Any
 
+WINDOW = 4  # Steps.
+USER = "nobody"  # An account that every machine has.
+
 
 @dataclass(frozen=True)
 class Field:
@@ -30,6 +33,18 @@ class Run:
     large_rows: int = 0  # In whole steps: one writer in turn puts an array of several parts.
     keep_if: str | None = None
     is_burst: bool = False  # Its ranks are behind a narrow link, so their stall is not judged.
+    derived_from: str | None = None  # The field from which the pool derives `slope`.
+    averaged: str | None = None  # The field that has a mean and a maximum over windows.
+    has_quota: bool = False  # It is written with USER's token, whose quota falls and rises.
+
+    def window_options(self, name: str) -> dict[str, int]:
+        return {"mean_over": WINDOW, "max_over": WINDOW} if name == self.averaged else {}
+
+    @property
+    def products(self) -> dict[str, int]:
+        """The simulations that the pool computes from this one, and how many steps go into one of theirs."""
+        derived = {f"{self.name}.derived": 1} if self.derived_from else {}
+        return derived | ({f"{self.name}.over{WINDOW}": WINDOW} if self.averaged else {})
 
 
 SMALL = Run("small", 0.4,
@@ -46,6 +61,10 @@ STRIPED = Run("striped", 1.5, (Writer("threads"), Writer("threads", lag_s=1.5)),
 WHOLE = Run("whole", 0.6, (Writer(), Writer("put", lag_s=1.5), Writer(uplink="private")))
 PARTS = Run("parts", 5, (Writer(), Writer(lag_s=2)), large_rows=250)
 KEPT = Run("kept", 0.8, (Writer(), Writer("put")), keep_if="max(loud) > 0")
+SIFTED = Run("sifted", 0.8, KEPT.writers, keep_if="max(echo) > 0", derived_from="rho", averaged="tag0")
+SLOPED = Run("sloped", 1, STRIPED.writers, {"a": Field(8, 24, 64)}, derived_from="a", averaged="a")
+METERED = Run("metered", 0.4, (Writer(), Writer("threads", uplink="private", lag_s=1)),
+              {"a": Field(8, 4, 32)}, averaged="a", has_quota=True)
 SEQUEL = Run("sequel", 1, (Writer(uplink="private"),), SMALL.fields)  # Written after a restore.
 # Writer 0 never shrinks a block, so its field `plain` shows by how much those of `u` did.
 BURST = Run("burst", 10, (Writer("threads", "rank"), Writer("threads"), Writer("threads", lag_s=1)),
@@ -60,6 +79,12 @@ class Drill:
     overlapping: bool = False  # More faults at once than the pool bears: sends may wait, or end IN_DOUBT.
     helper_link: str | None = None  # Bursts then fill the helpers' links, and senders take part in repair.
     backup: bool = False
+    reshards: bool = False  # Shards are added, and others retired and switched off.
+    upgrades: bool = False  # Helpers are restarted from the next release, one at a time.
+
+    @property
+    def simulations(self) -> list[str]:
+        return [name for run in self.runs for name in (run.name, *run.products)]
 
     @property
     def bounds_stalls(self) -> bool:
@@ -74,4 +99,9 @@ DRILLS = {
     "minio-overlapping": Drill((SMALL, WHOLE, KEPT, BURST), ("minio",), overlapping=True),
     "mixed-shards": Drill((SMALL, WHOLE, PARTS, BURST), ("folder", "minio", "folder", "minio")),
     "narrow-helpers": Drill((SMALL, BURST), ("folder",) * 2, helper_link="40mbit"),
+    "operated": Drill((SMALL, SIFTED, SLOPED, METERED), ("folder",) * 2, reshards=True, upgrades=True),
+    "operated-overlapping": Drill((WHOLE, SIFTED, SLOPED, METERED), ("folder",) * 3, overlapping=True,
+                                  reshards=True, upgrades=True),
+    "operated-minio-two-failures": Drill((SMALL, SIFTED, METERED), ("minio", "minio", "folder"), failures=2,
+                                         reshards=True, upgrades=True),
 }

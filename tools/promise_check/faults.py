@@ -40,10 +40,12 @@ class Faults:
             self.log("fault", kind=kind, who=[str(name) for name in who], since=since, of_store=of_store)
 
     @contextmanager
-    def helpers(self, count: int) -> Iterator[list[Process]]:
+    def helpers(self, count: int,
+                fits: Callable[[Process], bool] = lambda helper: True) -> Iterator[list[Process]]:
         """Up to so many that no other lane has."""
         with self.lock:
-            free = [helper for helper in self.pool.helpers if helper not in self.taken and helper.serves()]
+            free = [helper for helper in self.pool.helpers
+                    if helper not in self.taken and helper.serves() and fits(helper)]
             chosen = self.random.sample(free, min(count, len(free)))
             self.taken.update(chosen)
         try:
@@ -134,14 +136,19 @@ class Faults:
         if spare < 2:
             return self.grow(self.random.randint(2, 3))
         with self.helpers(spare) as chosen, self.noted("drain", *chosen):
-            for helper in chosen:
-                helper.should_run = False
-                helper.child.terminate()
-            for helper in chosen:
-                until(lambda: not helper.runs(), self.end + 60 - now())
-                self.log("exit", who=helper.name, status=helper.child.poll(), note=helper.output()[-300:])
-                if helper.child.poll() == 0:
-                    self.pool.remove(helper)
+            for helper in self.drain(chosen):
+                self.pool.remove(helper)
+
+    def drain(self, helpers: list[Process]) -> Iterator[Process]:
+        """Yields those that have ended well."""
+        for helper in helpers:
+            helper.should_run = False
+            helper.child.terminate()
+        for helper in helpers:
+            until(lambda: not helper.runs(), self.end + 60 - now())
+            self.log("exit", who=helper.name, status=helper.child.poll(), note=helper.output()[-300:])
+            if helper.child.poll() == 0:
+                yield helper
 
     def uplink(self) -> None:
         uplinks, pauses = self.pool.uplinks(), self.random.random() < 0.5
@@ -182,9 +189,8 @@ class Faults:
 
     def shard(self, how: str) -> None:
         """`how` is full, slow, silent or failing. A folder is unmounted in place of the last three."""
-        others = self.pool.shards[1:] * 2
-        shard = self.random.choice(self.pool.shards + others)
         with self.store_lock:
+            shard = self.random.choice(self.pool.shards + self.pool.shards[1:] * 2)
             if how == "full":
                 self.fill(shard)
             elif shard.server:
@@ -210,10 +216,13 @@ class Faults:
                 time.sleep(self.random.uniform(1.5, 2.5))
                 if now() > self.end:
                     return
-                try:
-                    action()
-                except Exception:
-                    self.log("rig failed", note=traceback.format_exc())
+                self.attempt(action)
+
+    def attempt(self, action: Action) -> None:
+        try:
+            action()
+        except Exception:
+            self.log("rig failed", note=traceback.format_exc())
 
     def lanes(self) -> list[threading.Thread]:
         def way(method: Callable[[str], None], how: str) -> Action:

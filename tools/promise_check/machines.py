@@ -65,7 +65,7 @@ class Machine:
 class Process:
     def __init__(self, name: str, machine: Machine | None, logs: Path, *command: object) -> None:
         self.name, self.log, self._machine = name, logs / f"{name}.log", machine
-        self._command = [*(machine.enter if machine else []), *map(str, command)]
+        self.program, *self._arguments = map(str, command)
         self.start()
 
     def __str__(self) -> str:
@@ -79,7 +79,8 @@ class Process:
     def start(self) -> None:
         with self.log.open("a") as log:
             self._log_start = log.tell()
-            self.child = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            command = [*(self._machine.enter if self._machine else []), self.program, *self._arguments]
+            self.child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         self.should_run = True
 
     def runs(self) -> bool:
@@ -99,6 +100,7 @@ class Process:
 
 @dataclass
 class Shard:
+    number: int
     folder: Path
     location: str
     server: Process | None = None
@@ -107,6 +109,7 @@ class Shard:
 class Pool:
     def __init__(self, build: Path, minio: str, logs: Path, drill: Drill) -> None:
         self.program, self.logs, self.drill = build / "bin/tidepool", logs, drill
+        self.helper_program, self._minio, self._shard_numbers = self.program, minio, itertools.count()
         self.folder = mount_memory(logs / "pool")
         shell("ip", "-batch", "-",
               script="link set lo up\nlink add name hub address 02:00:00:00:00:01 type bridge\n"
@@ -115,7 +118,7 @@ class Pool:
                           MINIO_ROOT_USER="tidepool", MINIO_ROOT_PASSWORD="tidepool-local",
                           AWS_SESSION_TOKEN="", AWS_REGION="us-east-1",
                           MINIO_BROWSER="off", MINIO_UPDATE="off", HOME=str(self.folder))
-        self.shards = [self._shard(number, kind, minio) for number, kind in enumerate(drill.shards)]
+        self.shards = [self.make_shard(kind) for kind in drill.shards]
         self.store = self.location([shard.location for shard in self.shards])
         machine = Machine()
         url = f"http://{machine.address}:{PORT}"
@@ -136,16 +139,17 @@ class Pool:
     def location(shards: list[str]) -> str:
         return shards[0] if len(shards) == 1 else "shards://" + "|".join(shards)
 
-    def _shard(self, number: int, kind: str, minio: str) -> Shard:
+    def make_shard(self, kind: str) -> Shard:
+        number = next(self._shard_numbers)
         folder = mount_memory(self.folder / f"shard{number}")
         (folder / "store").mkdir()
         if kind == "folder":
-            return Shard(folder, str(folder / "store"))
+            return Shard(number, folder, str(folder / "store"))
         machine = Machine()
         address = f"{machine.address}:{PORT}"
         server = Process(f"minio{number}", machine, self.logs,
-                         minio, "server", "--quiet", "--address", address, folder)
-        return Shard(folder, f"s3://store/results?endpoint=http://{address}", server)
+                         self._minio, "server", "--quiet", "--address", address, folder)
+        return Shard(number, folder, f"s3://store/results?endpoint=http://{address}", server)
 
     def disk(self, helper: Process) -> Path:
         return self.folder / helper.name
@@ -155,7 +159,7 @@ class Pool:
         machine.limit(self.drill.helper_link)
         name = "helper" + machine.address.rsplit(".", 1)[1]
         helper = Process(name, machine, self.logs,
-                         self.program, "helper", self.folder, "--dir", self.folder / name,
+                         self.helper_program, "helper", self.folder, "--dir", self.folder / name,
                          "--id", name, "--domain", name, "--listen", f"{machine.address}:{PORT}")
         self.helpers.append(helper)
         return helper

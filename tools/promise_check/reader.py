@@ -54,13 +54,13 @@ def compare(run: Run, versions: dict[Key, int], analyses: Event, arrays: dict[st
 
 
 def read_arrays(step: Any) -> dict[str, Array]:
-    return {name: step[name].read(..., threads=1) for name in sorted(step)}
+    return {name: step[name].read(..., threads=1) for name in sorted(step) if name != "echo"}  # Not stored.
 
 
 def digest(step: Any, arrays: dict[str, Array]) -> int:
     checksum = zlib.crc32(repr((step.published, step.cycle, list(arrays))).encode())
     for array in arrays.values():
-        checksum = zlib.crc32(array.data, checksum)
+        checksum = zlib.crc32(np.asarray(array).data, checksum)
     return checksum
 
 
@@ -105,28 +105,28 @@ def survey(log: Log, label: str, store: str, run: Run, every_cell: bool = True) 
         log("content", label=label, run=run.name, step=number, **found)
 
 
-def follow(log: Log, store: str, run: Run) -> None:
+def follow(log: Log, store: str, name: str) -> None:
     stored, listed = None, None
     read: set[int] = set()
     while True:
         time.sleep(0.3)
         start = now()
         try:
-            stored = stored or tidepool.results(store).run(run.name, "r")
+            stored = stored or tidepool.results(store).run(name, "r")
             state, steps = stored.state(), stored.steps()
             if (state, steps) != listed:
                 listed = state, steps
-                log("seen", run=run.name, state=state, steps=steps)
+                log("seen", run=name, state=state, steps=steps)
             for number in sorted(set(steps) - read)[:8]:
                 step = stored[number]
-                log("read", run=run.name, step=number, digest=digest(step, read_arrays(step)))
+                log("read", run=name, step=number, digest=digest(step, read_arrays(step)))
                 read.add(number)
         except (KeyError, tidepool.Error) as error:
             if stored:
-                log("unreadable", run=run.name, since=start, kind=type(error).__name__, note=str(error))
+                log("unreadable", run=name, since=start, kind=type(error).__name__, note=str(error))
 
 
 if __name__ == "__main__":
-    for followed in DRILLS[sys.argv[2]].runs:
+    for followed in DRILLS[sys.argv[2]].simulations:
         arguments = Log(Path(sys.argv[1], "reader.jsonl")), sys.argv[3], followed
         threading.Thread(target=follow, args=arguments).start()

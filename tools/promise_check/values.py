@@ -20,6 +20,7 @@ Key = tuple[int, str, int]
 VERSIONS = 12  # Those that writers try to save. The next two must never be published.
 CONFLICTING, ABANDONED = VERSIONS, VERSIONS + 1
 FIRST_STEP, STRIDE = 7, 5
+SLOPE, SLOPE_ERROR = "2 * {0} + ddz({0})", 1e-4  # The derivative crosses the borders of blocks.
 
 
 @dataclass(frozen=True)
@@ -78,7 +79,7 @@ def boxes(run: Run, key: Key, version: int) -> list[Box]:
         return _cells((run.name, key, name), version, rows, side, dtype)
 
     writers, rows = len(run.writers), 2 + index % 5
-    made = [Box(f"tag{unit}", cells("tag", 1, 2), 0, 1, {}),
+    made = [Box(f"tag{unit}", cells("tag", 1, 2), 0, 1, run.window_options(f"tag{unit}")),
             Box("loud", np.full((1, 1, 1), is_loud(index), "float32"), unit, writers, {}),
             Box("rho", cells("rho", rows, 32), unit * rows, writers * rows, {"abs_error": 1e-3}),
             Box("ions/x", cells("x", 1 + (index + version) % 40, 16, "float64").ravel(), None, 0, {})]

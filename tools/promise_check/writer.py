@@ -11,18 +11,26 @@ from pathlib import Path
 from typing import Any
 
 import tidepool
-from drills import DRILLS, Run
+from drills import DRILLS, USER, Run
 from record import Log, now, only, read_log
-from values import ABANDONED, CONFLICTING, FIRST_STEP, STRIDE, VERSIONS, Key, boxes, keys, step_number
+from values import (ABANDONED, CONFLICTING, FIRST_STEP, SLOPE, SLOPE_ERROR, STRIDE, VERSIONS, Key, boxes,
+                    keys, step_number)
 
 
 def open_run(pool: Any, run: Run, rank: int) -> Any:
+    derive = {}
+    if run.derived_from:
+        derive["slope"] = tidepool.Derived(SLOPE.format(run.derived_from), abs_error=SLOPE_ERROR)
+        if run.keep_if:
+            derive["echo"] = tidepool.Derived("2 * loud", store=False)
     if not run.fields:
-        return pool.open(run.name, "r", writer=rank, writers=len(run.writers), keep_if=run.keep_if)
+        return pool.open(run.name, "r", writer=rank, writers=len(run.writers), keep_if=run.keep_if,
+                         derive=derive)
     fields = {name: tidepool.Field(shape=(field.blocks * field.rows, field.side, field.side),
-                                   dtype=field.dtype, blocks=field.blocks, **field.options)
+                                   dtype=field.dtype, blocks=field.blocks, **field.options,
+                                   **run.window_options(name))
               for name, field in run.fields.items()}
-    return pool.open(run.name, "r", FIRST_STEP, STRIDE, fields=fields)
+    return pool.open(run.name, "r", FIRST_STEP, STRIDE, fields=fields, derive=derive)
 
 
 class Rank:
@@ -37,7 +45,8 @@ class Rank:
         self.tried = {tuple(call["key"]): call["version"] for call in only("call", past) if not call["again"]}
         self.saved: list[tuple[Key, int]] = []
         self.random = random.Random(self.connection)
-        self.pool = tidepool.connect(folder / "pool", encode=self.style.encode, uplink=self.style.uplink,
+        key = folder / (f"pool/tokens/{USER}.toml" if run.has_quota else "pool")
+        self.pool = tidepool.connect(key, encode=self.style.encode, uplink=self.style.uplink,
                                      open_timeout=None)
         self.simulation = open_run(self.pool, run, rank)
 
