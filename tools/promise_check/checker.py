@@ -12,7 +12,7 @@ LIMIT_S = 2
 PUBLISHING_LIMIT_S = 10  # The manual allows "several seconds" beside a faulty helper.
 RECOVERY_S = 6  # After a fault of the store, as for a MinIO that starts again.
 QUOTA_S = 4  # The manual says that a change applies in about 2 s.
-PAST_QUOTA = 24  # Blocks: those under way, and the first that each helper gets after a pause.
+PAST_QUOTA = 12  # Blocks: each helper may take the first that it gets after a pause.
 OVER_QUOTA = "is over the quota"
 UNANSWERED = {"got": None, "at": math.inf, "took": 0, "note": ""}
 
@@ -61,6 +61,12 @@ class Checker:
 
     def store_was_ill(self, start: float, end: float) -> bool:
         return any(fault["of_store"] for fault in self.during(start - RECOVERY_S, end))
+
+    def catalog_was_ill(self, call: Event) -> bool:
+        """Quotas are in the first shard. While that is ill, helpers go by the last one that they read."""
+        recovery = RECOVERY_S if self.drill.shards[0] == "minio" else 0
+        return any(fault["who"] in (["shard0"], ["minio0"])
+                   for fault in self.during(call["start"] - QUOTA_S - recovery, call["at"]))
 
     def was_struck(self, call: Event) -> bool:
         """A rank that is itself paused gets its answer late."""
@@ -146,19 +152,23 @@ class Checker:
                 if fault["kind"] == "quota low" and run.has_quota]
 
     def check_quota(self, run: Run, calls: list[Event]) -> None:
-        """While the store is ill, helpers go by the last quota that they read."""
         for call in calls:
             if OVER_QUOTA not in call["note"] or self.low_quotas(run, call["start"], call["at"]):
                 continue
             text = f"{run.name} {call['key']}: {call['note']}"
             if not run.has_quota:
                 self.breach("wrong", "a quota binds only its user", text)
-            elif not self.drill.overlapping and not self.store_was_ill(call["start"] - QUOTA_S, call["at"]):
+            elif not self.drill.overlapping and not self.catalog_was_ill(call):
                 self.late("sends go on after a raise", text, call["start"], call["at"])
+        newest, leading = 0, []  # A block that later steps wait behind may pass the quota.
+        for call in sorted(calls, key=lambda call: call["at"]):
+            if call["got"] == "SAVED" and not call["again"] and call["key"][0] >= newest:
+                newest = call["key"][0]
+                leading.append(call)
         for low in only("quota", self.record) if run.has_quota else []:
-            let_in = [call for call in calls if call["got"] == "SAVED" and not call["again"]
-                      and low["since"] + QUOTA_S < call["start"] and call["at"] < low["at"]
-                      and not self.store_was_ill(low["since"], call["at"])]
+            let_in = [call for call in leading
+                      if low["since"] + QUOTA_S < call["start"] and call["at"] < low["at"]
+                      and not self.catalog_was_ill(call)]
             if len(let_in) > PAST_QUOTA:
                 self.late("a quota stops sends", f"{len(let_in)} were saved", low["since"], low["at"])
 

@@ -89,7 +89,7 @@ def send_at_the_end(record: Record, run: str, got: str, note: str = "", count: i
     call, answer = saved_call(record, run)
     at = first(record, "end")["at"] + 100
     for number in range(count):
-        record.append({**call, "id": f"forged{number}", "at": at})
+        record.append({**call, "id": f"forged{number}", "at": at, "key": [10**6, "a", number]})
         record.append({**answer, "id": f"forged{number}", "at": at, "got": got, "note": note})
     return float(at)
 

@@ -10,7 +10,7 @@ from faults import Faults
 from machines import Process, mount_memory
 from record import now, until
 
-PATIENCE_S = 60
+PATIENCE_S = 120  # Nothing promises how soon a shard is retired.
 
 
 class Operator:
@@ -23,7 +23,7 @@ class Operator:
         if may_be_interrupted and self.random.random() < 0.5:
             self.pool.command(*words, timeout=self.random.uniform(0.02, 0.5))
         end = now() + PATIENCE_S
-        while (done := self.pool.command(*words)).returncode and now() < end:
+        while (done := self.pool.command(*words, timeout=PATIENCE_S)).returncode and now() < end:
             self.log("refused", what=" ".join(map(str, words)), note=done.stderr)
             time.sleep(0.5)
         self.log("command", what=" ".join(map(str, words)), status=done.returncode, note=done.stderr)
@@ -35,7 +35,7 @@ class Operator:
         with self.faults.noted("quota low"):
             self.insist("quota", USER, "--store", self.random.choice(["0", "10kB"]))
             since = now()
-            time.sleep(self.random.uniform(3, 9))
+            time.sleep(self.random.uniform(6, 10))
             self.log("quota", since=since)
             self.insist("quota", USER, "--store", "1TB")
 
@@ -81,7 +81,7 @@ class Operator:
         time.sleep(1)  # A helper that is just being added is listed by then.
         left = set(self.pool.helpers)
         while (left := left & set(self.pool.helpers)) and now() < self.faults.end + PATIENCE_S:
-            time.sleep(2)
+            time.sleep(0.5)
             with self.faults.helpers(1, lambda helper: helper in left) as chosen:
                 for helper in chosen:
                     self.restart(helper, self.next_release)
