@@ -37,7 +37,7 @@ class Run:
     averaged: str | None = None  # The field that has a mean and a maximum over windows.
     has_quota: bool = False  # It is written with USER's token, whose quota falls and rises.
 
-    def window_options(self, name: str) -> dict[str, int]:
+    def window_options(self, name: str) -> dict[str, Any]:
         return {"mean_over": WINDOW, "max_over": WINDOW} if name == self.averaged else {}
 
     @property

@@ -129,7 +129,8 @@ class Faults:
             self.pool.await_serving([self.pool.add_helper() for _ in range(count)])
         with self.helpers(1) as chosen:
             for helper in chosen:
-                self.pool.command("seeds", "--via", f"{helper.machine.address}:{PORT}", timeout=5)
+                self.pool.command("seeds", *self.pool.folder.glob("tokens/*.toml"),
+                                  "--via", f"{helper.machine.address}:{PORT}", timeout=5)
 
     def resize(self) -> None:
         spare = len(self.pool.helpers) - self.pool.fewest

@@ -55,7 +55,7 @@ def examine(run: Run, source: Any, held: dict[int, dict[Key, int]], step: Any, n
 
 def survey(log: Log, store: str, run: Run, record: list[Event]) -> None:
     """The record says which versions the run's own steps hold."""
-    held = {event["step"]: {tuple(key): version for key, version in event["versions"]}
+    held = {event["step"]: {(key[0], key[1], key[2]): version for key, version in event["versions"]}
             for event in only("content", record) if event["run"] == run.name}
     results = tidepool.results(store)
     for name, steps in run.products.items():
