@@ -1,6 +1,7 @@
 """What an operator does to a pool while faults go on: changes of quotas and shards, and an upgrade."""
 
 import json
+import re
 import threading
 import time
 from pathlib import Path
@@ -25,6 +26,8 @@ class Operator:
         end = now() + PATIENCE_S
         while (done := self.pool.command(*words, timeout=PATIENCE_S)).returncode and now() < end:
             self.log("refused", what=" ".join(map(str, words)), note=done.stderr)
+            for name in set(self.pool.removed) & set(re.findall(r"\w+", done.stderr)):
+                self.pool.command("forget", name)  # A restored etcd lists helpers that have drained since.
             time.sleep(0.5)
         self.log("command", what=" ".join(map(str, words)), status=done.returncode, note=done.stderr)
         return done.returncode == 0
