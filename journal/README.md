@@ -212,6 +212,7 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [The last check against the promises](final-check.md)
 - [A check of whole steps, two failures, quotas and ADIOS2](third-check.md)
 - [A check that can be repeated: ill shards, bursts, backup and restore](fourth-check.md)
+- [A check of quotas, derived fields, changes of shards and upgrades](fifth-check.md)
 - [The code against what it relies on](dependency-check.md)
 - [Leads on writers, connectors and exports](leads-writers-and-readers.md)
 - [Reading the project as a newcomer](newcomer-check.md)
