@@ -20,3 +20,12 @@ So seeds that restart and cannot join, as while etcd is out of space, still lead
 Another is for the leases. It puts the first pool's leased keys back in the copy's etcd with no lease, so the window stays open however slowly the copy starts.
 
 **What is left.** A rank whose copied pool file names the first pool's seeds speaks to no process of the copy, and has the first pool's key, so nothing can tell it from that pool's own.
+
+## Still open
+
+A helper of the copy that has lost its own lease, and sees too few others with one, gives ranks every helper that its etcd lists (`view_for_senders`). That keeps a pool at work while its etcd is out of space. But the copy's etcd still lists the first pool's helpers, so the rank goes on with that pool.
+
+It was found when the copy's etcd stalled for over 5 s in the test of starting members, on a very busy machine. `test_a_copy_whose_leases_have_lapsed_leads_no_rank_to_the_first_pool` shows it every time.
+In 24 runs of 24 the first pool published the block, although the copy was killed at once. So no block is lost, but it lands in the first pool's run and store. A copy with a store of its own was not tried.
+
+A likely fix, not built: offer only helpers whose leases have ended since this one joined. A newcomer ends the copied leases before that, if it reaches the first pool.

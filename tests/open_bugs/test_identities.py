@@ -11,6 +11,7 @@ from cli.test_folder_identity import cluster, log_of, point_at, send  # noqa: F4
 from open_bugs.expecting import expect, expect_soon, open_bug
 from support.bucket import serve_bucket
 from support.cluster import SEEDS, Cluster
+from support.etcd import set_space_alarm
 from support.processes import wait_until
 from support.small_run import open_run, save
 
@@ -66,3 +67,22 @@ def test_status_lists_an_idle_run_that_was_moved_in(cluster, tmp_path):  # noqa:
     (first.store / "jet").rename(cluster.store / "jet")
     cluster.start(*SEEDS)
     expect("jet" in json.dumps(cluster.status()), "the run to be listed")
+
+
+@open_bug("a helper without a lease offers ranks all that its etcd lists")
+def test_a_copy_whose_leases_have_lapsed_leads_no_rank_to_the_first_pool(cluster, tmp_path):  # noqa: F811
+    with contextlib.closing(Cluster(tmp_path / "copy", copy_of=cluster)) as copy:
+        cluster.start("s1", "a", "b")
+        save(open_run(cluster.file, run="r"), 0, [0])
+        copy.restore_etcd(cluster.back_up())
+        copy.start("s2")
+        set_space_alarm(copy.etcd.call, True)  # So that it gets no new lease.
+        for lease in copy.etcd.call("lease/leases", {}).get("leases", []):
+            with contextlib.suppress(AssertionError):  # It has just ended by itself.
+                copy.etcd.call("lease/revoke", lease)
+
+        def is_saved():
+            with contextlib.suppress(tidepool.Unavailable, tidepool.Conflict):
+                return send(open_run(copy.file, run="r"), 1) == tidepool.Outcome.SAVED
+
+        expect(not any(is_saved() for _ in range(30)), "a block is saved in the first pool")
