@@ -127,7 +127,26 @@ Three changes were each taken out of 0d287eed. The four builds took turns, alway
 This names no cause. In `burst` the ranges overlap. In `drain` three unrelated changes each gain about 0.17 s, which suggests that running first costs that much. None reaches the 0.43 to 0.53 s that 68db1369 had on another VM.
 The new rule for shrinking was not tried. It is the next suspect, since ranks spend a fifth less CPU in these bursts, and files are a sixth larger. It [proved to be the cause](why-bursts-got-slower.md).
 
-## Live consumers, and what was not timed
+## Upgrades, derived fields and the wave coding
 
-One run of `consumers` with all 40 runs, of 0d287eed, took 0.34 s from due to read at the median, 0.60 s at the 99th percentile, and 0.72 s at most.
-`rolling-upgrade` was stopped three times by a limit of 60 s that was set too short, and gave no figure. `q-criterion`, `q-beside-a-burst`, `codec` and 19 domains were not run.
+11983f0c. The machine has no AVX-512.
+
+| Scenario | Figure | Runs |
+|---|---|---|
+| `rolling-upgrade` | Worst stall, s | 0.242, 0.200, 0.225 |
+| | The same with no upgrade | 0.219, 0.219, 0.226 |
+| `q-criterion` | Raw GB per service CPU-s | **0.69, 0.65, 0.70** |
+| | NumPy's | 0.55, 0.52, 0.47 |
+| | Time to derive, s | 1.59, 1.70, 1.59 |
+| `q-beside-a-burst` | Mean stall, s | **0.54, 0.57, 0.63** |
+| | The same with nothing derived | 0.37, 0.37, 0.49 |
+| | Time to derive, s | 6.5, 6.6, 6.8 |
+| | Largest helper, MB | 245, 240, 231 |
+| `consumers` | Due to read, median, s | 0.34, 0.40, 0.42 |
+| | 99th percentile | 0.52, 0.71, 0.74 |
+| | Longest | 0.77, 0.96, 0.95 |
+| `codec_bench --repeats 7` | `wave` over the lattice, encoding | 2.33, 2.34, 2.34, 2.34, 2.43, 2.27 |
+| | Shrinking | **1.79, 1.79, 1.78, 1.81, 1.86, 1.68** |
+| | Decoding | **2.18, 2.10, 2.10, 2.12, 2.28, 2.13** |
+
+On the six real fields `wave` has a ratio of 38.86, and the lattice 40.27.
