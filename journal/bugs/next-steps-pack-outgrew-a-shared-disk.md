@@ -24,6 +24,8 @@ The ballast had given up 4 or 6 MiB, and the late step's own blocks had taken it
 2. An oversized segment is closed as soon as it is written.
 3. While the disk is short, the lane takes nothing of a step of which the helper has any bytes.
 
+With all three, 0 of 300 runs failed, again 24 at a time.
+
 **Tests.** `test_a_next_step_leaves_the_helpers_though_their_shared_disk_has_room_only` and `AnEntryLargerThanASegmentFreesItsRoomThoughNoneFollows`.
 
 **Where it ends.** A disk with no room for one record's pack stays stuck until somebody frees some. Small records free their room only a segment at a time, which is at most a 256th of the disk, or 256 KiB.
