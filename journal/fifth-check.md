@@ -22,13 +22,20 @@ Each of the eight new rules rejects a forged record in every check. Three breach
 
 ## Results
 
-Three to six drills shared four cores with other people's builds. Those cores were at most 5% idle, so the times say little about the product.
+Three to six drills shared four cores with other people's builds. Those cores were mostly under 5% idle, so the times say little about the product.
 
 | Commit | Drills | Answers | Steps compared | Computed steps | Faults | Resizes | Low quotas | Shards retired | Upgrades | Lost or wrong |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | 301fdc29 | 19, of which 12 are new | 82,083 | 7,961 | 2,345 | 730 | 198 | 58 | 84 | 12 | 0 |
+| 1087a7d5 | 3, all new | 13,287 | 1,541 | 709 | 126 | 46 | 16 | 22 | 3 | 0 |
+| 98c8dd5a | All 9 | 38,457 | 3,871 | 709 | 395 | 124 | 16 | 24 | 3 | 0 |
 
-The six older drills are among them. The following was seen at load averages of 100 to 590, on 32 cores.
+At 98c8dd5a nothing was stuck, all 26 forgeries were rejected, and seven drills had no breach. The check still ended with status 3, for lateness on MinIO with the cores about 1% idle:
+
+- In `operated-minio-two-failures`, 14 sends waited 2.1 to 4.2 s, mostly for their ledger, as helpers failed during drains. That drill had such stalls in all five of its runs, and `operated` in one of seven. Whether they stay on cores with idle time was not tried.
+- In `minio-overlapping`, one step of a backlog took 17 s. Backlogs on MinIO took up to 33 s, and in folders 2 s.
+
+The rest was seen at 301fdc29, at load averages of 100 to 590, on 32 cores.
 
 - **Backlogs on MinIO** took up to 154 s. In one drill, most steps were still waiting 90 s after the last fault, though they kept coming. `status` then said that the store was full, over 100 s after it had room again. At a lower load, that drill's backlog took 28 s.
 - **Derived steps** came as seldom as one in 20 s, and in four drills some were still due when the check ended. Helpers compute at idle priority, which gets next to nothing on such cores. In a quieter run all came within 2 s of the last step.
@@ -57,5 +64,5 @@ Only the project's own tests hold these promises.
 | Values | NaN and fill values, holes, levels, components, complex and static fields; variances, histograms, features, pictures and plug-ins |
 | Deleting | `rm` and expiry beside writes, and `drop_snapshots` |
 | Users | A quota that is reached gradually, the last room, shares in a burst, revoking, and who may read |
-| Stores | A separate catalog, `shards forget`, restores on S3, resends after `take-over`, and upgrades from release 0.3.1 |
+| Stores | A separate catalog, a shard that is [lost for good](bugs/agreed-manifest-names-a-lost-shard.md), restores on S3, resends after `take-over`, and upgrades from release 0.3.1 |
 | Interfaces | C, C++, Fortran, ADIOS2, exports, ParaView, `status`, the dashboard, `autoscale` and installing |
