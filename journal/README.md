@@ -216,3 +216,4 @@ Plain bugs are in [bugs/](bugs), each named after its symptom. Every other entry
 - [The code against what it relies on](dependency-check.md)
 - [Leads on writers, connectors and exports](leads-writers-and-readers.md)
 - [Reading the project as a newcomer](newcomer-check.md)
+- [What release 0.4.0 added to the source, and what it deleted](size-of-the-source.md)
