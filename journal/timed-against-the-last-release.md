@@ -150,3 +150,50 @@ The new rule for shrinking was not tried. It is the next suspect, since ranks sp
 | | Decoding | **2.18, 2.10, 2.10, 2.12, 2.28, 2.13** |
 
 On the six real fields `wave` has a ratio of 38.86, and the lattice 40.27.
+
+## An ill store
+
+98c8dd5a, with turbulence and shards of 13.6 Mbit/s. Each phase ran once, so [the manual's table](../docs/performance.md#an-ill-store) has every run.
+`slow`, `full`, `failing` and `lost` kept their limits for due to visible, which [an earlier build on two cores](ill-stores-losses-and-derived-fields-timed.md#an-ill-store) often missed. One run does not show that they always do.
+The two controls sent 1.09 and 1.04 times what they stored, so `sent` cannot tell whether `slow` and `failing` add anything. It also counts a fault's first 10 s, which the target leaves out.
+
+## The final build on a crowded host
+
+a7c79e7c. This VM's cores waited for the host's for 160 to 230 s in each round of about 105 s. Both builds were slower than above, so the manual keeps the earlier figures.
+The `links` and `visible` scenarios sent the six real fields. Times are in seconds.
+
+| Scenario | Figure | 68db1369 | a7c79e7c |
+|---|---|---|---|
+| `peak` | Raw GB/s | 3.59, 3.91, 3.71 | 4.79, 2.83, 4.55 |
+| | Raw GB per service CPU-s | 1.20, 1.52, 1.44 | **1.99, 1.62**, 2.04 |
+| | Ranks' and uplinks' CPU-s for a GB | 2.87, 2.55, 2.72 | 1.54, 1.58, 1.47 |
+| | Worst lag | 0.68, 0.61, 0.69 | 0.44, **1.66**, 0.60 |
+| `burst` | Worst stall | 0.78, 0.59, 0.78 | 0.74, 0.95, 0.66 |
+| | Mean stall | 0.55, 0.42, 0.54 | 0.54, 0.61, 0.48 |
+| `drain` | Drain | 0.52, 0.92, 1.06 | 0.78, 1.28, 1.14 |
+| | Worst stall | 0.50, 0.72, 1.07 | 0.67, 0.78, 1.05 |
+| `links-resize` | Worst stall | 1.42, 1.52, 1.54 | **1.58**, 1.52, 1.34 |
+| | Due to visible | 1.54, 1.61, 1.64 | 1.62, 1.57, 1.41 |
+| `links-kill` | Worst stall | 1.48, 1.39, 1.40 | 1.46, 1.36, 1.39 |
+| | Due to visible | 1.60, 1.56, 1.51 | 1.51, 1.40, 1.66 |
+| `visible-s3` | Median due to visible | 3.52, 2.90, 3.27 | **3.36, 3.08, 2.96** |
+| | Median stall | 1.27, 1.27, 1.27 | 1.53, 1.55, 1.27 |
+
+A burst with a resize or a kill stalls as long as it did in 68db1369, within the noise. The drain takes longer in every pair, and less CPU is spent in every pair of `peak`.
+The second round of `peak` and `burst`, and the longer stall in two rounds of `visible-s3`, may come from the host. They were not timed again, so that is not known.
+
+## A whole day
+
+One run of `all-day` with a7c79e7c, on that VM. It was stopped after its last tenth. No step had expired unread.
+
+| Tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Stall, 99th percentile, ms | 57 | 87 | 95 | 93 | 90 | 77 | 82 | 70 | 69 | 81 |
+| Due to visible, the same, s | 6 | 22 | 41 | 61 | 71 | 61 | 82 | 92 | 110 | 126 |
+| Unpublished steps | 49 | 177 | 289 | 376 | 464 | 564 | 628 | 768 | 852 | 869 |
+| A helper's memory, MB | 46 | 63 | 71 | 74 | 77 | 79 | 82 | 83 | 84 | **85** |
+| Its threads | 63 | 102 | 105 | 106 | 103 | 111 | 107 | 105 | 111 | 108 |
+| Thousands of files | 2.0 | 4.8 | 6.9 | 8.7 | 10.5 | 12.6 | 15.1 | 17.2 | 19.2 | **21.4** |
+| Links out | 0.80 | 0.78 | 0.83 | 0.85 | 0.80 | 0.74 | 0.77 | 0.80 | 0.78 | 0.81 |
+
+With [the changes to publishing](catching-up-on-busy-shards.md) the backlog is a third of 0d287eed's, and it still grows. The stall is twice that run's, but the two had different VMs and did not take turns.
