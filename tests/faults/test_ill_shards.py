@@ -92,7 +92,7 @@ def test_no_step_that_is_published_after_the_loss_of_a_shard_is_damaged(drill, s
         simulation.watcher.stop()
     shards[ILL].rename(shards[ILL].with_name("gone"))
     for file in [file for file in shards[ILL].with_name("gone").rglob("*") if file.is_file()]:
-        file.unlink()
+        file.unlink(missing_ok=True)  # A write that has begun may still rename its file.
     time.sleep(1)
     first_sound = {simulation: len(simulation.watcher.run.steps()) for simulation in drill.simulations}
     assert first_sound[lagging] == 0
