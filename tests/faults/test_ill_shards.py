@@ -2,7 +2,9 @@
 
 import errno
 import glob
+import os
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -12,6 +14,7 @@ from faults.history.reader import read_result
 from faults.history.record import Result
 from faults.history.workload import BRISK, Load
 from faults.rig.shim import Call
+from open_bugs.expecting import expect, open_bug
 from support.processes import wait_until
 
 ILL = 2
@@ -71,7 +74,10 @@ def test_whole_steps_and_their_indexes_go_to_other_shards(drill, shards):
 
 
 def test_ranks_go_on_while_the_catalog_is_away(drill, shards):
+    """A run's first pack on a folder needs the catalog, so each run has been on each shard before."""
     site = drill.start_usual_load().site
+    folders = [shard / simulation.load.name for shard in shards[1:] for simulation in drill.simulations]
+    wait_until(lambda: all(map(packs_on, folders)), 90, "a pack of each run on each shard")
     make_ill(site.running(), shards[0], EVERY_CALL, error=errno.EIO)
     time.sleep(1)
     packs = sum(len(packs_on(shard)) for shard in shards[1:])
@@ -82,17 +88,42 @@ def test_ranks_go_on_while_the_catalog_is_away(drill, shards):
     drill.finish()
 
 
+@open_bug("the catalog is asked who may read the run's folder there")
+def test_a_run_begins_to_use_a_shard_while_the_catalog_is_away(make_drill, shards, tmp_path):
+    for shard in shards[:2]:
+        shard.mkdir()
+        (shard / ".tidepool-store").touch()
+    drill = make_drill(store=f"shards://{shards[0]}|{shards[1]}")
+    make_ill(drill.site.running(), shards[1] / BRISK.name, EVERY_CALL, error=errno.EIO)
+    drill.simulation(BRISK).spawn()
+    drill.start()
+    drill.await_progress()
+    # Both are ill for a moment, or a write that has asked the catalog already could go on.
+    make_ill(drill.site.running(), tmp_path / "shard*", EVERY_CALL, error=errno.EIO)
+    time.sleep(1)
+    assert not (shards[1] / BRISK.name).exists()
+    make_ill(drill.site.running(), shards[0], EVERY_CALL, error=errno.EIO)
+    time.sleep(8)
+    packs = packs_on(shards[1])
+    drill.site.mend_files()
+    drill.await_progress()
+    drill.finish()
+    expect(packs, "the shard that answered got no pack")
+
+
 def test_no_step_that_is_published_after_the_loss_of_a_shard_is_damaged(drill, shards):
     """The straggler's steps have packs there, and are published only afterwards."""
     site = drill.start_usual_load().site
     _, brisk, lagging = drill.simulations
+    wait_until(lambda: packs_on(shards[ILL] / BRISK.name), what="a pack on that shard")
     for _ in range(5):
         drill.await_progress()
     for simulation in drill.simulations:
         simulation.watcher.stop()
     shards[ILL].rename(shards[ILL].with_name("gone"))
-    for file in [file for file in shards[ILL].with_name("gone").rglob("*") if file.is_file()]:
-        file.unlink(missing_ok=True)  # A write that has begun may still rename its file.
+    for folder, _, files in os.walk(shards[ILL].with_name("gone")):
+        for file in files:
+            Path(folder, file).unlink(missing_ok=True)  # A write that has begun may still rename its file.
     time.sleep(1)
     first_sound = {simulation: len(simulation.watcher.run.steps()) for simulation in drill.simulations}
     assert first_sound[lagging] == 0
